@@ -1,6 +1,8 @@
 //! Moving a partition's copies: the new ones arrive first, and the old ones leave once they can be spared.
 //! [`leadership::settle`] notices when that is. If none arrives, a copy that stays must first have been read through.
 
+use std::collections::BTreeMap;
+
 use shoal_base::{BrokerId, PartitionId};
 use shoal_metadata::{Image, Motion, Partition, Replica, Standing};
 
@@ -31,9 +33,32 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     if hidden != draft.image().lineage(id).and_then(|lineage| lineage.origin.clone()) {
         draft.edit_lineage(id, |lineage| lineage.origin = hidden);
     }
+    if draft.image().lineage(id).is_some_and(|lineage| !lineage.stand_ins.is_empty()) {
+        let mut lasting = stand_ins(draft.image(), id, before);
+        lasting.retain(|&to, &mut old| is_standing_in(&after, to, old));
+        draft.edit_lineage(id, |lineage| lineage.stand_ins = lasting);
+    }
     if after != *before {
         draft.change(id, before, after);
     }
+}
+
+/// The arrivals that have joined an operator's move and have yet to catch up, each with the old replica for which it stands in.
+pub fn stand_ins(image: &Image, id: PartitionId, partition: &Partition) -> BTreeMap<BrokerId, BrokerId> {
+    let recorded = image.lineage(id).into_iter().flat_map(|lineage| &lineage.stand_ins);
+    recorded.map(|(&to, &old)| (to, old)).filter(|&(to, old)| is_standing_in(partition, to, old)).collect()
+}
+
+/// To be called once the move heads for `to`.
+pub fn note_stand_in(draft: &mut Draft, id: PartitionId, to: BrokerId, old: BrokerId) {
+    if draft.image().partition(id).is_some_and(|partition| is_standing_in(partition, to, old)) {
+        draft.edit_lineage(id, |lineage| _ = lineage.stand_ins.insert(to, old));
+    }
+}
+
+fn is_standing_in(partition: &Partition, to: BrokerId, old: BrokerId) -> bool {
+    partition.replica(to).is_some_and(|it| it.motion == Motion::Arriving && !it.is_in_sync())
+        && partition.replica(old).is_some_and(|it| it.motion == Motion::Leaving)
 }
 
 /// Ends the moves that only take copies away, now that one which stays is known to be sound.

@@ -140,7 +140,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: ff3855e6
+        kind 17: ce0594f6
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -158,7 +158,7 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
-        image: 2a849c25
+        image: 712a3d09
     "#]]
     .assert_eq(&checksums);
 }

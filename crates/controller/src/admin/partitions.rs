@@ -39,6 +39,10 @@ pub fn reassign(
         None => return refuse(RefusalKind::NoReassignment, "The partition is not being reassigned."),
     };
     reassignment::begin(draft, id, &before, &destination);
+    // The whole move is now the operator's.
+    if draft.image().lineage(id).is_some() {
+        draft.edit_lineage(id, |lineage| lineage.stand_ins.clear());
+    }
     Ok(())
 }
 

@@ -29,8 +29,6 @@ pub struct Mover<'a> {
     pub room: Room<'a>,
     /// The arrivals that it has begun in place of a replica that is out of service, unless they join an operator's move.
     pub forced: BTreeSet<(PartitionId, BrokerId)>,
-    /// Those that do, each after the replica whose place it takes.
-    pub joined: Vec<(PartitionId, BrokerId, BrokerId)>,
     /// The hosts that lately failed to reach a partition's leader, and so are the last choice for its copies.
     pub shunned: BTreeSet<(PartitionId, BrokerId)>,
     pub racks: Vec<Rack>,
@@ -61,7 +59,6 @@ impl<'a> Mover<'a> {
             layout,
             room,
             forced: BTreeSet::new(),
-            joined: Vec::new(),
             shunned: BTreeSet::new(),
             racks,
             arrivals,
@@ -170,10 +167,12 @@ impl<'a> Mover<'a> {
     ) {
         let refuge = |from| self.refuge(id, &self.layout.seats(partition.destination()), from);
         if let Some((from, to)) = leavers.find_map(|from| Some((from, refuge(from)?))) {
+            let stand_ins = reassignment::stand_ins(draft.image(), id, partition);
             self.replace(draft, id, partition, from, to);
             let [from, to] = [from, to].map(|seat| self.layout.hosts[seat].id);
             if partition.is_moving() && is_pinned(draft.image(), id) {
-                self.joined.push((id, from, to));
+                // One stand-in may take the place of another.
+                reassignment::note_stand_in(draft, id, to, *stand_ins.get(&from).unwrap_or(&from));
             } else if reassignment::origin(partition).contains(&from) {
                 self.forced.insert((id, to));
             }

@@ -9,7 +9,7 @@ use shoal_metadata::{Duty, Image, Motion, Partition, Standing};
 
 use super::mover::Mover;
 use crate::draft::Draft;
-use crate::words;
+use crate::{reassignment, words};
 
 /// Word that an arrival does not reach its leader is repeated twice a second, and holds for this long.
 const CUT_OFF_FOR: Duration = Duration::from_secs(3);
@@ -39,8 +39,6 @@ pub struct Recall {
     /// The arrivals that stand in for a replica which is out of service. The image does not say why a move began,
     /// so a new controller lets one end if that replica is back already.
     stand_ins: BTreeSet<(PartitionId, BrokerId)>,
-    /// The arrivals that have joined an operator's move, each with the old replica for which it stands in.
-    joined: BTreeMap<(PartitionId, BrokerId), BrokerId>,
     /// When each broker last said that it has long failed to reach that partition's leader.
     cut_off: BTreeMap<(PartitionId, BrokerId), Moment>,
 }
@@ -53,7 +51,6 @@ impl Recall {
     /// The move is now the operator's, whatever began it.
     pub fn handle_reassigned(&mut self, id: PartitionId) {
         self.stand_ins.retain(|&(of, _)| of != id);
-        self.joined.retain(|&(of, _), _| of != id);
     }
 
     pub fn shunned(&mut self, now: Moment) -> BTreeSet<(PartitionId, BrokerId)> {
@@ -64,7 +61,6 @@ impl Recall {
     /// To be called once the survey has begun the moves that are forced. Returns how many it has called off.
     pub fn step(&mut self, draft: &mut Draft, mover: &mut Mover, lost: &BTreeSet<BrokerId>) -> usize {
         let earlier = &mem::take(&mut self.stand_ins) | &mover.forced;
-        self.note_joined(draft.image(), mover);
         if mover.is_idle() {
             return 0;
         }
@@ -98,33 +94,28 @@ impl Recall {
             mark!("controller: a move that is no longer needed is called off", if reason == Reason::NotNeeded);
             let is_at_fault =
                 |&to: &BrokerId| is_full(to) || mover.room.is_overbooked(to) || is_gone(to) || is_cut_off(to);
-            let with_old = |to| Some((to, *self.joined.get(&(id, to))?));
+            let joined = reassignment::stand_ins(&image, id, partition);
+            let with_old = |to| Some((to, *joined.get(&to)?));
             let at_fault: Option<BTreeMap<_, _>> =
                 awaited(partition).filter(is_at_fault).map(with_old).collect();
-            match at_fault.filter(|it| !it.is_empty()) {
-                Some(stand_ins) => mover.take_back(draft, id, partition, &stand_ins),
+            let at_fault = at_fault.filter(|it| !it.is_empty());
+            match &at_fault {
+                Some(stand_ins) => mover.take_back(draft, id, partition, stand_ins),
                 None => mover.call_off(draft, id, partition),
             }
-            recalled.entry(reason).or_default().push(id);
+            recalled.entry((reason, at_fault.is_some())).or_default().push(id);
         }
-        for (&reason, ids) in &recalled {
+        for (&(reason, goes_on), ids) in &recalled {
             let (partitions, why) = (words::partitions(&image, ids), reason.in_words());
-            let text = format!("the move of {partitions} is called off: {why}");
+            let text = match goes_on {
+                true => format!(
+                    "a rebuild of {partitions} is called off, and the rest of the move goes on: {why}"
+                ),
+                false => format!("the move of {partitions} is called off: {why}"),
+            };
             if reason == Reason::NotNeeded { draft.note(text) } else { draft.note_trouble(text) }
         }
         recalled.values().map(Vec::len).sum()
-    }
-
-    fn note_joined(&mut self, image: &Image, mover: &Mover) {
-        for &(id, from, to) in &mover.joined {
-            // One stand-in may take the place of another.
-            let old = self.joined.remove(&(id, from)).unwrap_or(from);
-            self.joined.insert((id, to), old);
-        }
-        self.joined.retain(|&(id, to), old| {
-            let is_under_way = |it| awaited(it).any(|it| it == to) && leavers(it).any(|it| it == *old);
-            image.partition(id).is_some_and(is_under_way)
-        });
     }
 }
 

@@ -203,9 +203,7 @@ fn only_the_rebuild_is_called_off_if_its_broker_is_full_or_lost() {
     }
 }
 
-/// A known bug: `journal/bug-reassignment-undone.md`.
 #[test]
-#[should_panic(expected = "the operator's move is called off")]
 fn so_it_is_under_a_new_controller() {
     let mut world = with_one_partition();
     reassign(&mut world, [1, 2, 3, 0]).unwrap();

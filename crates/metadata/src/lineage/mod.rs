@@ -9,6 +9,8 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Skip};
 
@@ -38,6 +40,9 @@ pub struct Lineage {
     removals: Vec<Removal>,
     /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
     pub origin: Option<Vec<BrokerId>>,
+    /// The arrivals that the controller has added to an operator's move, each with the old replica for which it stands in.
+    /// They mean nothing once that move has ended.
+    pub stand_ins: BTreeMap<BrokerId, BrokerId>,
     /// Oldest first. None covers another.
     skips: Vec<Skip>,
     /// The promise to compact that the winner of an election had forgotten, or zero. Every leader since has those
