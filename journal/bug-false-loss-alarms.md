@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** After a take-over, a log that can no longer be compared with its leader's may raise an alarm for records that the cluster has not lost. That takes a log which has agreed with a leader later than the last one on record that wrote anything, and whose own last epoch the present leader has deleted, or has followed with 32 others. So may a compacted log that must start over before the take-over's leader has a second copy, and a backup from before an election that a folder of format 7 or earlier recorded, once eight more have followed. Nothing is lost: compare the file with the topic. `so_is_one_whose_epochs_the_leader_has_deleted_and_forgotten` is expected to fail.
+**What is left:** After a take-over, a log that can no longer be compared with its leader's may raise an alarm for records that the cluster has not lost. That takes a log which has agreed with a leader later than the last one on record that wrote anything, and whose own last epoch the present leader never had, since its copy was made after those records were deleted, or has followed with 32 others. So may a compacted log that must start over before the take-over's leader has a second copy, and a backup from before an election that a folder of format 7 or earlier recorded, once eight more have followed. Nothing is lost: compare the file with the topic. `so_is_one_whose_epochs_the_leader_has_deleted_and_forgotten` is expected to fail.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -64,7 +64,12 @@ It now has the end of each of the leader's last 32 epochs from before the take-o
 `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` failed without this. An older test had expected doubt from offset 0 for a log that shares an epoch with the leader up to offset 10, and now expects it from there.
 It costs a few bytes of metadata for each such epoch, and changes the lineage's encoding within format 8.
 
+## Epochs that the leader has deleted
+
+A log forgot an epoch with its last record, so retention alone could leave a leader unable to clear a log that had been away. It now remembers the last 32 that it has deleted, and uses them for nothing else (`storage/src/log/epochs.rs`).
+`nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_the_leader` failed without this. It costs a few hundred bytes for each log at most, and changes no encoding.
+
 ## Why the rest stays
 
-A leader forgets an epoch when it has deleted its records. Nothing then says whether a log of that epoch is of the leader's history or of one that a forgotten override ended, and an alarm is the safe side.
+A copy that is made later never learns of those epochs. If it leads, nothing says whether a log of that epoch is of the leader's history or of one that a forgotten override ended, and an alarm is the safe side.
 An independent check, by reading, found another case: until its followers have confirmed anything, a leader reports only what it has deleted. The log that must start over may be the very follower that it waits for.

@@ -92,7 +92,7 @@ impl Past for PastOf<'_> {
     }
 
     fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
-        self.0.end_of_epoch(epoch)
+        self.0.end_of_past_epoch(epoch)
     }
 }
 

@@ -15,7 +15,7 @@ const EPOCHS_KEPT: usize = 32;
 pub trait Past {
     /// The newest epoch whose leader is known to have had every record of the log.
     fn agreed_epoch(&self) -> Option<LeaderEpoch>;
-    /// The largest epoch up to `epoch` that has records, and where they end.
+    /// The largest epoch up to `epoch` that is known to have had records, and where they end.
     fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)>;
 }
 

@@ -625,6 +625,42 @@ fn a_copy_that_missed_a_take_over_and_was_replaced_raises_no_alarm() {
     away_through_a_take_over(true);
 }
 
+/// The lost voters alone knew of the epoch in which C's log ends, and the leader has deleted its records.
+#[test]
+fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_the_leader() {
+    apart(async |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.isolate(&[heir]);
+        for (leader, order) in [(B, [B, A, C]), (A, [A, B, C])] {
+            sim.reassign_at(lost[0], &partition, Some(&order)).await.unwrap();
+            while sim.leader_of(&partition) != Some(leader) {
+                _ = sim.elect_preferred_leaders().await;
+                sim.sleep(ms(100)).await;
+            }
+            producer.write().await;
+            if leader == B {
+                drop_follower(sim, &partition, C).await;
+            }
+        }
+        delete_past(sim, &partition, &mut producer).await;
+        // No running broker remembers those decisions.
+        [A, B].into_iter().for_each(|broker| sim.wipe(broker, &[Drive::Metadata]));
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.waive_all();
+        sim.waive_lost_decisions();
+        take_over(sim, heir, &lost).await;
+        sim.mend(&[heir], &sim.brokers());
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        producer.write().await;
+        let alarms = sim.image().losses().raised;
+        sim.start(C);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.log_of(C, &partition), sim.log_of(B, &partition));
+        assert_eq!(sim.image().losses().raised, alarms, "the leader had all that C holds");
+    });
+}
+
 /// The lost voters had dropped A and C from the in-sync set, and B is replaced before it returns.
 #[test]
 fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {

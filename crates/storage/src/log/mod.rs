@@ -133,18 +133,23 @@ impl Log {
 
     /// The largest epoch up to `epoch` that has records, and where they end.
     pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
-        self.state.epochs.end_of(epoch, self.end())
+        self.state.epochs.end_of(self.start(), epoch, self.end())
+    }
+
+    /// The same, but it also knows the latest epochs whose records this log has had and deleted.
+    pub fn end_of_past_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
+        self.state.epochs.end_of(0, epoch, self.end())
     }
 
     /// No record of this epoch, or of an earlier one, ever lay at or after this offset. It exceeds the
     /// [end of the epoch](Self::end_of_epoch) if the log was sent a gap there, in which a client may have read.
     pub fn first_batch_after(&self, epoch: LeaderEpoch) -> Offset {
-        self.state.epochs.first_batch_after(epoch).unwrap_or(self.end())
+        self.state.epochs.first_batch_after(self.start(), epoch).unwrap_or(self.end())
     }
 
     /// Known from the record just before the start to the last.
     pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
-        self.state.epochs.at(offset).filter(|_| offset < self.end())
+        self.state.epochs.at(self.start(), offset).filter(|_| offset < self.end())
     }
 
     pub fn bytes(&self) -> u64 {
@@ -305,7 +310,7 @@ impl Log {
     fn append(&mut self, batch: &Batch, arrived: ClusterTime) {
         let (state, header) = (&mut self.state, batch.header());
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
-        state.epochs.note(header.leader_epoch(), state.end, header.base_offset());
+        state.epochs.note(state.start, header.leader_epoch(), state.end, header.base_offset());
         if header.base_offset() > state.end {
             state.cleaning.gaps_before = header.base_offset();
         }
@@ -317,8 +322,8 @@ impl Log {
 
     fn truncate(&mut self, to: Offset) -> Vec<Segment> {
         let state = &mut self.state;
+        state.epochs.truncate(state.start, to);
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
-        state.epochs.truncate(to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
@@ -346,7 +351,7 @@ impl Log {
         let label = self.state.label.take();
         let mut empty = State { label, start, committed: start, end: start, producers, ..State::default() };
         if let Some(epoch) = epoch.filter(|_| start > 0) {
-            empty.epochs.note(epoch, start - 1, start - 1);
+            empty.epochs.note(start, epoch, start - 1, start - 1);
         }
         (self.tail, self.asked_clean, self.copied_clean) = (Tail::starting_at(start), 0, 0);
         std::mem::replace(&mut self.state, empty).segments
@@ -360,7 +365,7 @@ impl Log {
         index_interval: u64,
         mut new_file: impl FnMut() -> FileId,
     ) -> Vec<Piece> {
-        let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
+        let retention @ Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
         let State { segments, arrivals, .. } = &mut self.state;
         if let Some((last, newest)) = segments.last_mut().zip(arrivals.last()) {
             last.open &= newest.since(last.created) < segment_age;
@@ -369,7 +374,8 @@ impl Log {
         for (batch, spot) in self.tail.flush(all) {
             let arrived = arrivals.of(batch.header().end_offset());
             if let Some(last) = segments.last_mut() {
-                last.open &= last.bytes() + batch.len() as u64 <= segment_bytes;
+                last.open &= last.bytes() + batch.len() as u64 <= segment_bytes
+                    && !retention::would_prolong(last, batch.header().max_timestamp(), arrived, &retention);
             }
             if segments.last().is_none_or(|last| !last.open) {
                 segments.push(Segment::new(new_file(), batch.header().base_offset(), arrived));

@@ -73,6 +73,21 @@ impl Vintage {
     }
 }
 
+/// Whether a batch would keep a segment's much older records from expiring, as when a new copy is sent a whole log at once.
+///
+/// A client chooses its timestamps, so only those within the retention count, and they cut it into ten parts at most.
+pub(super) fn would_prolong(
+    segment: &Segment,
+    timestamp: i64,
+    arrived: ClusterTime,
+    retention: &Retention,
+) -> bool {
+    retention.max_age.filter(|_| retention.delete).is_some_and(|max_age| {
+        let span = retention.segment_age.max(max_age / 10);
+        arrived.since_date(timestamp) < max_age && segment.would_span(span, timestamp.min(arrived.unix_ms))
+    })
+}
+
 /// Where a log's start was last seen to be, and since when. It is `None` once that start has been acted on.
 #[derive(Default)]
 pub(super) struct Trimming {

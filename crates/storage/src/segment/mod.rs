@@ -10,6 +10,7 @@ mod remains;
 mod scan;
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,9 @@ pub(crate) struct Segment {
     pub open: bool,
     #[serde(skip)]
     last_point_at: u64,
+    /// Of its first batch that has one. It is known only while the segment is being written.
+    #[serde(skip)]
+    first_timestamp: Option<i64>,
 }
 
 impl Segment {
@@ -119,12 +123,20 @@ impl Segment {
             index_points: 0,
             open: true,
             last_point_at: 0,
+            first_timestamp: None,
         }
     }
 
     /// Wherever they lie.
     pub fn bytes(&self) -> u64 {
         self.size + self.shared.map_or(0, |shared| shared.bytes)
+    }
+
+    /// Whether it would span so much time, if it took a record with this timestamp.
+    pub fn would_span(&self, span: Duration, timestamp: i64) -> bool {
+        let spanned_ms =
+            self.first_timestamp.and_then(|first| u64::try_from(timestamp.saturating_sub(first)).ok());
+        spanned_ms.is_some_and(|ms| Duration::from_millis(ms) >= span)
     }
 
     /// Without the batches that end after `end`.
@@ -167,6 +179,7 @@ impl Segment {
         self.end = header.end_offset();
         self.least_batch_bytes += batch.len() as u64;
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
+        self.first_timestamp = self.first_timestamp.or(Some(header.max_timestamp()).filter(|&it| it >= 0));
         self.has_undated |= is_undated(header);
         if let Some(Spot { file, .. }) = spot {
             let Shared { first, last, bytes } =

@@ -77,3 +77,32 @@ fn a_segment_that_lies_mostly_before_the_start_gives_its_room_back() {
     assert!(on_disk(&rig) < before / 5, "{} of {before} bytes are left", on_disk(&rig));
     assert_eq!(rig.after_power_cut(0).read_all(P), batches[180..]);
 }
+
+/// A log with a retention of 100 minutes, which is sent batches with these ages at once.
+fn copy_of(minutes_old: impl Iterator<Item = i64>) -> Rig {
+    let (max_age, segment_age) = (Some(Duration::from_mins(100)), Duration::from_mins(5));
+    let mut rig = Rig::new(Retention { max_age, segment_age, ..Retention::default() });
+    rig.now.unix_ms = NOW_MS;
+    rig.settle();
+    for (offset, minutes) in (0..).zip(minutes_old) {
+        let batch = NewBatch::wrap(&[0; 100], 1, NOW_MS - minutes * 60_000, None);
+        rig.store.append(rig.now, P, batch.place(offset, LeaderEpoch(0)));
+        rig.settle();
+    }
+    rig.commit_all();
+    rig
+}
+
+#[test]
+fn a_copy_that_was_sent_its_whole_log_at_once_lets_the_old_records_go_in_time() {
+    let mut rig = copy_of((0..100).rev());
+    rig.wait(60 * 60);
+    assert!((50..=61).contains(&rig.log().start()), "the log starts at {}", rig.log().start());
+}
+
+#[test]
+fn timestamps_that_are_far_apart_make_few_segments() {
+    let rising = (-1000..1000).rev().map(|it| it * 7);
+    let rig = copy_of(rising.chain([99, 0].into_iter().cycle().take(500)));
+    assert!(rig.segment_files().len() <= 12);
+}
