@@ -1,8 +1,8 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
-use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Retention};
-use shoal_metadata::{Delta, Image, LogDisk, Partition};
-use shoal_storage::{Label, Ticket};
+use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, Retention};
+use shoal_metadata::{Delta, Floor, Image, Lineage, LogDisk, Partition};
+use shoal_storage::{Label, Log, Ticket};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
@@ -155,10 +155,8 @@ impl Replicas {
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
-        for floor in topic.floors_of(id.index) {
-            if let Some((epoch, epoch_end)) = cx.log(id).end_of_epoch(floor.epoch) {
-                delete_before(cx, id, floor.reach(epoch, image.lineage(id)).min(epoch_end));
-            }
+        for &floor in topic.floors_of(id.index) {
+            delete_before(cx, id, reach_of(floor, cx.log(id), image.lineage(id)));
         }
         if cx.log(id).is_damaged() {
             self.damaged.entry(id).or_default();
@@ -180,4 +178,18 @@ impl Replicas {
         self.cx.links.retarget(self.cx.me.id, &self.partners, image, &self.cx.clock);
         self.cx.links.review(&self.cx.clock);
     }
+}
+
+/// How far a floor deletes in this log.
+fn reach_of(floor: Floor, log: &Log, lineage: Option<&Lineage>) -> Offset {
+    let (reach, end) = match log.end_of_epoch(floor.epoch) {
+        Some((epoch, end)) => (floor.reach(epoch, lineage), end),
+        None => (floor.offset, log.start()),
+    };
+    // A gap that compaction left counts as the next epoch's, though the floor's own may have written there.
+    let gap_end = log.epoch_at(end).map_or(end, |next| {
+        let parted_from = lineage.and_then(|lineage| lineage.parted_from(floor.epoch, next));
+        log.first_batch_after(floor.epoch).min(parted_from.unwrap_or(Offset::MAX))
+    });
+    reach.min(gap_end.max(end))
 }
