@@ -49,6 +49,9 @@ Even an idle cluster writes one entry of metadata every ten minutes. There is a 
 Found one cluster on day 20 with right clocks, and backfill it with records of day 0. Found another on day 0 with all clocks 20 days ahead, and write records with right timestamps. Every clock reading, message and disk is the same in both.
 Retention by timestamp, as Kafka has it, demands that the records go in the first, and P49 forbids it in the second. `retention.grace.ms` is the operator's choice between the two. For the same reason, clocks that are behind from the founding refuse right timestamps.
 
+One more rule was weighed, and not built: an old timestamp would shorten a record's stay only in a log in which some producer's timestamp has agreed with the date. That keeps the records of the second cluster, unless a producer shares
+the wrong clock. But it keeps those of the first for a whole retention too, as it does every backfill and every idle partition that is rebuilt. So it only trades P49, under wrong clocks, for P52 under right ones.
+
 The hour and the 1% are choices. Some margin is needed, since a time service corrects right clocks too, and every blackout looks like a step. With a smaller one, shorter outages would need the operator.
 
 A last independent check found that the ten minutes which a start allows for the record's age ended the doubt about a leap of 60 to 70 minutes ahead, at a rolling restart. They are no longer allowed while a broker is on record as having leapt.

@@ -17,7 +17,7 @@ the floor at once if the follower is down or full, and otherwise after 2 s. The 
 (`deletion::a_fetch_tells_of_no_start_that_a_successor_may_lack`).
 
 **A deposed leader that had not heard of it** served its old records and its old start for as long as it had any peer. A leader now needs a
-lease for both (`replication/src/leader/lease.rs`): a confirmation, or a write that was then committed, from at most 500 ms before the read arrived. A
+lease for both (`replication/src/leader/lease.rs`): a confirmation, or a write that was then committed, that began after the read arrived. A
 successor tells nobody of a deletion in its first second. `deletion::the_earliest_offset_does_not_go_back_at_a_deposed_leader` and
 `a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted` show it.
 
@@ -31,14 +31,12 @@ counts like a follower's (`deletion::a_start_is_not_told_while_it_is_on_one_disk
 Each of these tests failed without its fix. The consumers of every seed now check that no start goes back, and that no record is served from
 before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`. Scripts catch the second, and 2,000 seeds did not.
 
-The lease is the one place where an answer rests on monotonic clocks. If a deposed leader's clock stands still, or runs at under half the
-rate of its successor's, it can serve expired records for up to 500 ms of its own time, unless [its wall clock shows that](bug-lease-outlasts-a-suspension.md). A confirmation for every read would need no clock, and was
-rejected for the round trip that it adds to each. A fetch that brings no records may still show a deposed leader's old start, as it shows its old high watermark.
+At first a lease also covered the reads of the next 500 ms, which saved most of them a round trip. That [rested on a clock](bug-lease-outlasts-a-suspension.md). A fetch that brings no records may still show a deposed leader's old start, as it shows its old high watermark.
 
 **Cost.**
 
 - **A partition cannot be read while an in-sync follower and the controller are both out of reach.** It could before. The leader cannot tell that from being deposed.
-- A read of a partition that has had no write and no read for 500 ms waits for a round trip to the followers, and so does the rest of its fetch. If a
+- A read that finds records waiting waits for a round trip to the followers, and so does the rest of its fetch. If a
   follower does not answer in 100 ms the controller is asked. If neither answers, the fetch waits for 2.8 s, once.
 - In a leader's first second, DeleteRecords waits. So does the earliest offset if it is not 0, and a fetch from before it gets a retriable error.
 - A leader whose in-sync follower is down needs one metadata record for each new start.

@@ -1,26 +1,28 @@
 # lease-outlasts-a-suspension
 
-**Status:** partly fixed. **Kind:** B.
-
-**What is left:** A leader whose machine is stopped together with both of its clocks, as a virtual machine can be, may for 500 ms after it wakes serve records that its successor has deleted, and the old earliest offset. Nothing is lost. Restart the broker of such a machine before it takes clients again. `deletion::a_leader_whose_clocks_both_stood_still_serves_no_deleted_record` is expected to fail.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** not recorded. The entry of [expired-records-return](bug-expired-records-return.md) admitted it first.
 
-[The lease for reads](bug-expired-records-return.md) goes by the leader's monotonic clock, which does not count the time for which a machine is suspended. That entry admitted it, but it breaks the promise that no answer depends on
+[The lease for reads](bug-expired-records-return.md) went by the leader's monotonic clock, which does not count the time for which a machine is suspended. That entry admitted it, but it broke the promise that no answer depends on
 one machine's clock (P22), and no list of bugs had it. In a script, a leader was suspended, its successor acknowledged a DeleteRecords, and the old leader woke and served the record.
 
-A broker now ends all its leases when its wall clock has gained 250 ms on its monotonic clock (`Suspensions` in `replication/src/leader/lease.rs`). That also covers a monotonic clock that merely runs slowly.
-`deletion::a_leader_whose_monotonic_clock_stood_still_serves_no_deleted_record` failed without it. No real machine was suspended.
+**The first fix** ended all leases when the wall clock had gained 250 ms on the monotonic one. A virtual machine can be stopped with both of its clocks, and its leader then still served such records for 500 ms.
 
-**The attempt that failed.** With a term of zero, every read waits for a confirmation that began after it arrived, and no clock matters. Both scripts then pass. But while one follower is out of reach, each fetch took 200 ms in
-the simulator, since it waits for the follower and then for the controller. That holds a consumer to about 10 MB a second, and `replicas::a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted` missed its limit. The other
-scripts passed. When all is well, it would cost two messages for each partition and follower in most fetches, which was not measured.
-
-**A second attempt, which is unfinished.** The term was zero again, and a leader whose last renewal the controller had answered asked it at once for the next. Both scripts passed, and so did the one that had missed its limit.
-Of the other scripts that were run, three of `deletion` failed, which at that time also failed without the change. Most scripts of slow brokers, stalls, quotas and calm weather were not run to their end, and no seed or real process was.
-Nor was the cost measured, which is a round trip to the followers in most fetches. So it was not kept, but nothing has shown that it cannot work.
-
-**Why nothing cheaper will do.** A leader whose clocks all stood still wakes in the very state in which it stopped. Only a message that was sent after a read arrived can tell it otherwise. The other way is for a successor to tell of no deletion
+**Why nothing cheap will do.** A leader whose clocks all stood still wakes in the very state in which it stopped. Only a message that was sent after a read arrived can tell it otherwise. The other way is for a successor to tell of no deletion
 until the old leader has answered, which a dead one never does.
 
-**Cost.** After a wall clock has jumped ahead, the next read of each partition waits for a round trip.
+**The fix.** The lease no longer has a term (`replication/src/leader/lease.rs`). Reads, writes and confirmations take their numbers from one counter, and a read is covered only by a confirmation that began after it arrived, or by a write
+that was taken after it and then committed. No clock is read. All reads that wait share one renewal. A consumer that waits at the end of the log is covered by the write that it waits for, and a single copy asks nobody.
+
+**The attempt that failed** had only that. While one follower was out of reach, each fetch waited 100 ms for it and then for the controller, and `replicas::a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted` missed its limit.
+A leader whose last renewal the controller answered now asks it for the next without that wait.
+
+**The tests.** `deletion::a_leader_whose_monotonic_clock_stood_still_serves_no_deleted_record` failed without the first fix, and `a_leader_whose_clocks_both_stood_still_serves_no_deleted_record` was the expected failure until the second.
+No real machine was suspended.
+
+**The cost.**
+
+- A fetch that finds records waiting takes a round trip to the in-sync followers, and two small messages for each of them and each such partition. A fetch holds 2 MiB at most, so a follower that is 50 ms away holds a connection that catches up to about 40 MB a second.
+- While an in-sync follower is down or out of reach, each such fetch waits for two looks of replication's timer, which are 25 ms apart, and for the controller. A broker then asks the controller up to 40 times a second.
+- Reads stop at once, and not after 500 ms, when such a follower and the controller are both out of reach.

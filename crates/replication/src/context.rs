@@ -8,7 +8,6 @@ use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
 use crate::expiry::Expiries;
-use crate::leader::Suspensions;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
 use crate::notice::Notice;
@@ -21,7 +20,6 @@ pub struct Context {
     pub links: Links,
     pub now: Now,
     pub clock: Stopwatch,
-    pub suspensions: Suspensions,
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     pub disk_full: bool,

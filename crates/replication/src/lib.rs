@@ -41,7 +41,7 @@ mod stride;
 mod usage;
 mod verification;
 
-pub use leader::Lease;
+pub use leader::{Arrival, Lease};
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;

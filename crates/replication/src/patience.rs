@@ -1,4 +1,4 @@
-//! How long replication waits for things. None of these can cost a right answer, as the times in `leader/lease.rs` could.
+//! How long replication waits for things. None of these can cost a right answer.
 
 use std::time::Duration;
 

@@ -15,7 +15,6 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
-use crate::leader::Suspensions;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -70,7 +69,6 @@ impl Replicas {
             links: Links::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
-            suspensions: Suspensions::default(),
             controller: None,
             controller_since: Moment::START,
             disk_full: false,
@@ -225,7 +223,6 @@ impl Replicas {
 
     pub(crate) fn set_time(&mut self, now: Now) {
         self.cx.now = now;
-        self.cx.suspensions.look(now);
         self.cx.clock.advance(now.at, self.review_at);
     }
 

@@ -6,7 +6,7 @@ use shoal_storage::{Log, Lookup};
 
 use crate::Replicas;
 use crate::context::Context;
-use crate::leader::{Leader, Lease};
+use crate::leader::{Arrival, Leader, Lease};
 use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
 
@@ -104,14 +104,15 @@ impl Replicas {
         }
     }
 
-    /// Whether a read that arrived then may be given records, or the log's start.
-    pub fn lease(&mut self, now: Now, id: PartitionId, arrived: Moment) -> Lease {
-        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.lease(cx, arrived))
+    /// To be called when a read arrives.
+    pub fn note_arrival(&mut self) -> Arrival {
+        Arrival(self.cx.next_round())
     }
 
-    /// Whether no later epoch had begun when a question arrived. Unlike [`Self::confirm`], it works wherever reads do.
-    pub fn fresh_lease(&mut self, now: Now, id: PartitionId, arrived: Moment) -> Lease {
-        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.fresh_lease(cx, arrived))
+    /// Whether no later epoch had begun when a read arrived, so that it may be given records, or the log's start.
+    /// Unlike [`Self::confirm`], it does not fail because writes do.
+    pub fn lease(&mut self, now: Now, id: PartitionId, arrival: Arrival) -> Lease {
+        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.lease(cx, arrival))
     }
 
     /// Until then an earlier leader may still serve what we have deleted, and no client is to be told that it is gone.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::Records;
-use shoal_replication::{Leading, Lease, Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Leading, Lease, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
@@ -99,6 +99,7 @@ struct Lookup {
     answers: Vec<Result<Found, ErrorCode>>,
     respond: Respond,
     arrived: Moment,
+    arrival: Arrival,
     /// When it is next looked at, if nothing wakes it.
     alarm: Moment,
     is_postponed: bool,
@@ -131,15 +132,15 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         let Call { now, replicas, to } = call;
-        let mut doubted = BTreeSet::new();
+        let (mut doubted, arrival) = (BTreeSet::new(), replicas.note_arrival());
         for (at, question) in questions.iter_mut().enumerate() {
             let Ok(id) = question.id else { continue };
             match question.wanted {
-                Wanted::Start => _ = replicas.lease(now, id, now.at),
+                Wanted::Start => _ = replicas.lease(now, id, arrival),
                 // All renewals begin now, or each would wait for the one before.
                 Wanted::EndOfEpoch(asked) => {
                     if replicas.leading(id).is_ok_and(|it| !knows_end_of(&it, asked)) {
-                        replicas.fresh_lease(now, id, now.at);
+                        replicas.lease(now, id, arrival);
                     }
                 }
                 // Each costs a message to every follower.
@@ -153,7 +154,7 @@ impl Lookups {
             }
         }
         let (answers, arrived, alarm) = (Vec::new(), now.at, now.at);
-        let lookup = Lookup { to, questions, answers, respond, arrived, alarm, is_postponed: false };
+        let lookup = Lookup { to, questions, answers, respond, arrived, arrival, alarm, is_postponed: false };
         self.advance(now, lookup, replicas, connections);
     }
 
@@ -235,10 +236,12 @@ impl Lookups {
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
             lookup.alarm = lookup.arrived + PATIENCE;
             let answer = match question.wanted {
-                Wanted::Start => question.start(now, replicas, lookup.arrived, &mut lookup.alarm),
+                Wanted::Start => {
+                    question.start(now, replicas, lookup.arrived, lookup.arrival, &mut lookup.alarm)
+                }
                 Wanted::Time(time) => question.at_time(time, replicas, &mut self.searched_bytes),
                 Wanted::EndOfEpoch(asked) => {
-                    question.end_of_epoch(asked, now, replicas, lookup.arrived, &mut lookup.alarm)
+                    question.end_of_epoch(asked, now, replicas, lookup.arrival, &mut lookup.alarm)
                 }
             };
             match (answer.transpose(), question.id) {
@@ -335,12 +338,13 @@ impl Question {
         now: Now,
         replicas: &mut Replicas,
         arrived: Moment,
+        arrival: Arrival,
         alarm: &mut Moment,
     ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let Leading { epoch, log, .. } = leading_in(replicas, id, self.epoch)?;
         let epoch = log.epoch_at(log.start()).unwrap_or(epoch).0;
-        *alarm = match (replicas.lease(now, id, arrived), replicas.settled_start(now, id)) {
+        *alarm = match (replicas.lease(now, id, arrival), replicas.settled_start(now, id)) {
             (Lease::Held, Some(offset)) => return Ok(Some(Found { offset, time: -1, epoch })),
             (Lease::Held, None) => [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN]
                 .into_iter()
@@ -359,11 +363,11 @@ impl Question {
         asked: i32,
         now: Now,
         replicas: &mut Replicas,
-        arrived: Moment,
+        arrival: Arrival,
         alarm: &mut Moment,
     ) -> Result<Option<Found>, ErrorCode> {
         if !knows_end_of(&leading_in(replicas, self.id?, self.epoch)?, asked) {
-            match replicas.fresh_lease(now, self.id?, arrived) {
+            match replicas.lease(now, self.id?, arrival) {
                 Lease::Held => {}
                 Lease::Renewing { until } => {
                     *alarm = until;

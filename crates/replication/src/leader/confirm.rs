@@ -86,19 +86,19 @@ impl Leader {
 
     pub(super) fn finish_confirmations(&mut self, cx: &mut Context) {
         let counted = self.followers.iter().filter(|follower| follower.counts());
-        let round = counted.map(|follower| follower.checked).min().unwrap_or(u64::MAX);
-        let round = round.max(cx.echoed);
+        let checked = counted.map(|follower| follower.checked).min().unwrap_or(u64::MAX);
+        let round = checked.max(cx.echoed);
         while let Some(question) = self.confirmations.open.pop_front_if(|oldest| oldest.round <= round) {
             cx.notices.push_back(question.answer(Ok(())));
         }
-        self.finish_renewal(cx, round);
+        self.finish_renewal(cx, checked);
     }
 
     pub(super) fn needs_echo(&self, cx: &Context) -> bool {
         let renewing_for = self.renewals.asked.map(|(_, since)| cx.now.at - since);
         let is_any_down = || self.followers.iter().any(|f| f.counts() && !f.live);
         // Readers need no follower, so one that is merely out of reach must not keep them waiting.
-        renewing_for >= Some(PROMPT)
+        renewing_for >= Some(if self.renewals.was_echoed { Duration::ZERO } else { PROMPT })
             || (renewing_for.is_some() || !self.confirmations.open.is_empty()) && is_any_down()
     }
 

@@ -26,7 +26,7 @@ use smallvec::SmallVec;
 use self::confirm::{Confirmations, Purpose};
 use self::drought::Drought;
 use self::lease::Renewals;
-pub use self::lease::{Lease, Suspensions};
+pub use self::lease::{Arrival, Lease};
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
@@ -76,6 +76,8 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
+    /// The broker's last round when it was taken.
+    round: u64,
     /// A retry of what the log held already shows nothing about who leads now.
     is_new: bool,
 }
@@ -205,7 +207,8 @@ impl Leader {
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
                 let written = Written { base_offset, max_timestamp };
-                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at, is_new: false });
+                let (since, round) = (cx.now.at, cx.rounds);
+                self.waiting.insert(place, Waiting { end, waiter, written, since, round, is_new: false });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
@@ -252,7 +255,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, is_new: true });
+        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds, is_new: true });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
@@ -275,8 +278,8 @@ impl Leader {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
             let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
-            if let Some(since) = committed.rev().find(|write| write.is_new).map(|write| write.since) {
-                self.extend_lease(since);
+            if let Some(round) = committed.rev().find(|write| write.is_new).map(|write| write.round) {
+                self.extend_lease(round);
             }
         }
         let known = self.held_by_all(|copy| copy.high_watermark.synced);

@@ -530,6 +530,42 @@ fn tombstones_do_not_age_while_a_trusted_follower_has_yet_to_compact() {
     });
 }
 
+/// C was sent a gap in place of the first epoch, and misses a deletion that ends in it.
+#[test]
+fn nor_with_a_copy_that_has_a_gap_where_the_deletion_ends() {
+    apart(async |sim| {
+        let config = [("cleanup.policy", "compact,delete"), ("segment.ms", "200")];
+        let partition = sim.create_partition_with("t", &[A, B], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        // A producer's last batches of an epoch are kept for its retries, until later epochs take their place.
+        for _ in 0..12 {
+            for _ in 0..20 {
+                producer.write().await;
+            }
+            sim.sleep(secs(3)).await;
+            let leader = sim.leader_of(&partition).unwrap();
+            sim.crash(leader);
+            sim.start(leader);
+        }
+        producer.write().await;
+        sim.reassign(&partition, Some(&[A, C])).await.unwrap();
+        sim.expect(FOR_GOOD, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
+        while sim.leader_of(&partition) != Some(A) {
+            _ = sim.elect_preferred_leaders().await;
+            sim.sleep(ms(100)).await;
+        }
+        sim.sleep(secs(2)).await;
+        sim.isolate(&[C]);
+        sim.sleep(secs(5)).await;
+        sim.delete_records(A, &partition, 5).await.unwrap();
+        sim.crash(A);
+        sim.mend(&[C], &sim.brokers());
+        sim.expect(FOR_GOOD, "C leads", || sim.leader_of(&partition) == Some(C)).await;
+        sim.sleep(secs(3)).await;
+        assert_eq!(start(sim, C, &partition), 5, "the earliest offset has gone back");
+    });
+}
+
 /// A is deposed, and hears nothing of it. Its lease was renewed as late as can be.
 async fn depose_unheard(sim: &Sim) -> (TopicPartition, BrokerId) {
     let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
@@ -593,9 +629,7 @@ fn a_leader_whose_monotonic_clock_stood_still_serves_no_deleted_record() {
     is_served_after_a_suspension(false);
 }
 
-/// A known bug: `journal/bug-lease-outlasts-a-suspension.md`.
 #[test]
-#[should_panic(expected = "a deleted record was served")]
 fn a_leader_whose_clocks_both_stood_still_serves_no_deleted_record() {
     is_served_after_a_suspension(true);
 }

@@ -4,7 +4,7 @@ use std::mem;
 
 use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::{Lease, Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Lease, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
@@ -125,7 +125,7 @@ pub(super) struct Quota {
     /// The client is over its `consumer_byte_rate`, and gets no records at all.
     pub is_throttled: bool,
     /// When the fetch arrived, which is what a leader's lease must cover.
-    pub arrived: Moment,
+    pub arrival: Arrival,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -184,11 +184,11 @@ impl Cursor {
         now: Now,
         replicas: &mut Replicas,
         watch: &mut Watch,
-        arrived: Moment,
+        arrival: Arrival,
     ) -> Option<Moment> {
         let id = self.id.or_else(|| self.locate(replicas, watch).ok())?;
         replicas.leading(id).ok().filter(|leading| self.offset < leading.high_watermark)?;
-        match replicas.lease(now, id, arrived) {
+        match replicas.lease(now, id, arrival) {
             Lease::Renewing { until } => Some(until),
             Lease::Held | Lease::Lost => None,
         }
@@ -260,7 +260,7 @@ impl Cursor {
             part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
-        if self.offset < high_watermark && replicas.lease(now, id, quota.arrived) != Lease::Held {
+        if self.offset < high_watermark && replicas.lease(now, id, quota.arrival) != Lease::Held {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         self.read(id, high_watermark, replicas, part, quota)

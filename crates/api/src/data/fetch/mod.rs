@@ -87,9 +87,9 @@ impl Handler for FetchRequest {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
-                let incremental = self.session_epoch > 0;
+                let (incremental, arrival) = (self.session_epoch > 0, replicas.note_arrival());
                 let mut poll =
-                    Poll::new(to, incremental, now.at, due, self.min_bytes.max(1) as usize, max_bytes);
+                    Poll::new(to, incremental, arrival, due, self.min_bytes.max(1) as usize, max_bytes);
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
                     poll.throttle(now.at, debt, throttle.bytes_a_second());

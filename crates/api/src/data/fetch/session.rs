@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Account, Frame, Moment, Now, mark};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
 use slab::Slab;
@@ -83,12 +83,12 @@ impl Poll {
     pub fn new(
         to: Responder,
         incremental: bool,
-        arrived: Moment,
+        arrival: Arrival,
         due: Moment,
         min_bytes: usize,
         max_bytes: usize,
     ) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrived };
+        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrival };
         Self {
             to,
             incremental,
@@ -241,11 +241,11 @@ impl Session {
             return None;
         }
         // All wait, or a slow consumer would only ever get the partitions whose leases are kept up by writes.
-        let arrived = poll.quota.arrived;
+        let arrival = poll.quota.arrival;
         let renewals = self
             .marked
             .iter()
-            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrived));
+            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrival));
         if let Some(until) = renewals.max() {
             poll.is_held_up = true;
             poll.set_alarm(Some(until), alarms);
