@@ -747,6 +747,14 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 | `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. Nobody else has checked that. |
 | `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
 
+## The census, and overdue writes
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The storm's census | It asked one broker after another, so on a busy machine it [compared answers from before and after a refill](bug-census-disagrees.md). It now asks all at once. | As strict, says a second reader, who did not run it. The questions, the 15 s and the check are the same, and a difference that lasts still fails. More rounds fit into the 15 s, so one that comes and goes has more chances to pass. |
+| `overdue_writes_time_out` | It was made to excuse a fenced replica also if the run had cut its leader off. | Wider than needed, says a second reader, and **taken back.** Metadata listed that replica as in sync, and [the broker's answer now agrees with that](bug-overdue-write-blames-replicas.md). |
+| `open_bugs::starved_failover_is_late` | It is expected to fail, and demanded a mean of 6 s over eight runs. The mean lies so near 6 s that it passed with two of five deals of the dice. It now demands 6 s of every run, as the promise does. | The demand is stricter. Nobody else has checked that. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

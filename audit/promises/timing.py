@@ -11,7 +11,6 @@ from record import PARTITIONS, RACKS, TOPIC
 PROMPT, OVERDUE = 5, 2.7
 TIMED_OUT, TOO_FEW_REPLICAS = 7, (19, 20)
 DEAD = (*WITHOUT_PROCESS, "pause", "unplug", "isolate")
-CUTS = ("isolate", "deafen", "mute", "cut")
 RETRIABLE = {3, 5, 6, 7, 14, 15, 16, 19, 20, 56, 78}  # of the codes that Kafka's protocol guide calls so
 
 
@@ -117,14 +116,11 @@ def refusals_are_kafka_errors(history):
 def overdue_writes_time_out(history):
     """A write that has waited is not told of too few replicas by a broker that lists enough in sync, on disks with room.
 
-    A fenced replica can stay in the set. So one does not count if the broker has left it out of Metadata, and the run
-    either harmed it or cut that broker off from others."""
+    A fenced replica can stay in the set. So one does not count if the run harmed it and the broker has left it out of Metadata."""
     sightings = list(history.sightings())
     for probe in history.notes["probe"]:
         if probe["error"] in (TIMED_OUT, *TOO_FEW_REPLICAS) and probe["at"] - probe["sent"] > OVERDUE:
-            faults = history.faults_during(probe["sent"] - PROMISED, probe["at"])
-            cut_off = any(fault["broker"] == probe["broker"] and fault["kind"] in CUTS for fault in faults)
-            harmed = set(range(history.run["brokers"])) if cut_off else {fault["broker"] for fault in faults}
+            harmed = {fault["broker"] for fault in history.faults_during(probe["sent"] - PROMISED, probe["at"])}
             in_sync = [(sent, set(view["partitions"][f"{TOPIC}/{probe['partition']}"][3]) - (harmed - set(view.get("brokers", []))))
                        for sent, at, broker, view in sightings if broker == probe["broker"] and probe["sent"] - 2 < at < probe["at"] + 2]
             enough = any(sent > probe["at"] for sent, _ in in_sync) and all(len(replicas) >= 2 for _, replicas in in_sync)

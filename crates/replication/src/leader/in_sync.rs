@@ -243,8 +243,9 @@ impl Leader {
         self.drought.review(cx.now.at, Signs { is_overdue, own_lag, followers_lag });
         self.stuck = self.isr_size() < self.safe_isr || is_overdue;
         if self.stuck {
-            let refusal =
-                if self.lacks_replicas() { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
+            // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
+            let is_too_small = self.isr_size() < self.min_isr;
+            let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
         } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {
             self.fail_confirmations(cx);

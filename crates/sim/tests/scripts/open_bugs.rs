@@ -8,7 +8,7 @@ use shoal_sim::{
 
 use crate::cast::*;
 use crate::droughts::longest_drought;
-use crate::starvation::{deafen, mean_failover};
+use crate::starvation::{deafen, failovers};
 
 fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
     sim.leader_of(partition).is_some_and(|leader| sim.is_up(leader))
@@ -142,7 +142,7 @@ fn slow_voters_demote_nobody() {
 #[should_panic(expected = "a deaf broker is replaced in 6 s on very busy cores")]
 fn starved_failover_is_late() {
     assert!(
-        mean_failover(8, ms(1200), deafen) <= secs(6),
+        failovers(8, ms(1200), deafen).into_iter().all(|took| took <= secs(6)),
         "a deaf broker is replaced in 6 s on very busy cores"
     );
 }

@@ -173,6 +173,21 @@ fn replicas_that_are_all_in_sync_but_overloaded_are_not_called_too_few() {
 }
 
 #[test]
+fn a_write_that_has_waited_for_a_fenced_member_of_the_isr_times_out() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.pause(B);
+        sim.spawn(async |sim| {
+            sim.sleep(ms(100)).await;
+            sim.crash(B);
+        });
+        assert_eq!(refusal(sim, &mut producer, A, PROMPTLY).await, ResponseError::RequestTimedOut);
+        assert!(!sim.image_of(A).unwrap().is_live(B));
+        assert_eq!(sim.state_of(&partition).unwrap().in_sync().count(), 2);
+    });
+}
+
+#[test]
 fn the_clients_of_a_stuck_data_thread_are_hung_up_on_but_not_those_of_one_that_stalls() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;

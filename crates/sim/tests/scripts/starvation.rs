@@ -1,6 +1,6 @@
 //! Voters that are short of CPU, as when a thousand brokers share one machine. They may be slow, but must get on.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -180,16 +180,16 @@ fn share_busy_cores(sim: &Sim, wait: Duration) -> Vec<Task> {
 /// The stories of the fault tests that allow 6 s, on cores as busy as those on which one of them failed. A commit or an
 /// election can take seconds there by chance, so the limit is for the mean, which was 6 s and more.
 fn half_dead_on_busy_cores(harm: fn(&Sim, BrokerId)) {
-    let mean = mean_failover(16, ms(500), harm);
+    let mean = failovers(16, ms(500), harm).into_iter().sum::<Duration>() / 16;
     println!("FIGURES replaced in {mean:.1?}");
     assert!(mean <= ms(5600), "it led for a mean of {mean:?} more");
 }
 
 /// Every second victim is the controller.
-pub fn mean_failover(runs: u32, wait: Duration, harm: fn(&Sim, BrokerId)) -> Duration {
-    let total = Rc::new(Cell::new(Duration::ZERO));
+pub fn failovers(runs: u32, wait: Duration, harm: fn(&Sim, BrokerId)) -> Vec<Duration> {
+    let times = Rc::new(RefCell::new(Vec::new()));
     for seed in 0..runs.into() {
-        let total = Rc::clone(&total);
+        let times = Rc::clone(&times);
         script(Setup { seed, ..Setup::of(6) }, async move |sim| {
             let victim = voters::<5>(sim).await[seed as usize % 2];
             let replicas = [0, 1, 2].map(|step| BrokerId((victim.0 + step) % 6));
@@ -204,11 +204,11 @@ pub fn mean_failover(runs: u32, wait: Duration, harm: fn(&Sim, BrokerId)) -> Dur
                 leader_in(&image, &partition).is_some_and(|leader| leader != victim)
             };
             sim.expect(FAILOVER, "another leads", is_replaced).await;
-            total.update(|total| total + (sim.now() - began));
+            times.borrow_mut().push(sim.now() - began);
             tasks.into_iter().for_each(|task| sim.cancel(task));
         });
     }
-    total.get() / runs
+    times.take()
 }
 
 #[test]
