@@ -6,7 +6,9 @@ use shoal_storage::{Certainty, Cutoffs, PastProducers};
 use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
-use crate::safekeeping::{delete_before, may_cut, may_discard, may_restart, note_match};
+use crate::safekeeping::{
+    delete_before, has_missed_override, is_loss, may_cut, may_discard, may_restart, note_match,
+};
 
 pub struct Follower {
     pub leader: BrokerId,
@@ -117,6 +119,15 @@ impl Follower {
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
         let is_done = match message {
+            // It may be half a copy, whose gaps were left by records that the override has given up.
+            FromLeader::Begin { .. } if cx.log(id).was_sent_gaps() && has_missed_override(cx, id) => {
+                self.end_session(cx);
+                cx.links.send(
+                    self.leader,
+                    &Message::ToLeader(self.session, FromFollower::Leave(self.position(cx))),
+                );
+                start_over(cx, id)
+            }
             FromLeader::Begin { epoch_start, cutoffs, purged, clean_before } => {
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
@@ -165,8 +176,10 @@ impl Follower {
             return false;
         }
         let start = cx.log(id).start();
+        let leaves_holes = |to| cx.log(id).may_be_compacted() && is_loss(cx, id, to, comparable_from);
         mark!("replication: a follower cuts back its log");
         match shared {
+            Some(shared) if shared > start && leaves_holes(shared) => return start_over(cx, id),
             Some(shared) if shared >= start => cx.store.truncate(id, shared),
             _ if start == 0 => cx.store.truncate(id, 0),
             // The logs may part before our start, so neither it nor what we recall of earlier producers holds.
@@ -292,4 +305,16 @@ fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
         cx.store.discard_damage(id);
     }
     may_discard
+}
+
+/// For a compacted log that may lack records which the leader has, because the ones that replaced them are lost. Returns
+/// `false` if it must first be set aside, since nobody has read the leader's.
+fn start_over(cx: &mut Context, id: PartitionId) -> bool {
+    let may_start_over = cx.store.set_aside(id, 0, Certainty::Unconfirmed);
+    if may_start_over {
+        let (log, start) = (cx.log(id), cx.log(id).start());
+        let (epoch, past) = (log.epoch_at(start - 1), log.producers_before(start));
+        cx.store.restart_at(id, start, epoch, past);
+    }
+    may_start_over
 }

@@ -16,8 +16,8 @@ use crate::role::Role;
 
 /// For records from `from` on, where the leader has others or none. Before `comparable_from` it may only seem so.
 pub fn may_cut(cx: &mut Context, id: PartitionId, from: Offset, comparable_from: Offset) -> bool {
-    match (certainty(cx.log(id), lacking_from(cx, id, from, comparable_from)), doubt(cx, id)) {
-        (Certainty::Committed, _) => {
+    match (is_loss(cx, id, from, comparable_from), doubt(cx, id)) {
+        (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, from, Certainty::Committed)
         }
@@ -27,6 +27,16 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, from: Offset, comparable_from:
         }
         (_, None) => true,
     }
+}
+
+/// Whether a cut at `from` takes committed records for good. Compaction may have let those replace earlier ones.
+pub fn is_loss(cx: &Context, id: PartitionId, from: Offset, comparable_from: Offset) -> bool {
+    certainty(cx.log(id), lacking_from(cx, id, from, comparable_from)) == Certainty::Committed
+}
+
+/// Whether a leader has been forced since the log last agreed with one.
+pub fn has_missed_override(cx: &Context, id: PartitionId) -> bool {
+    cx.image.lineage(id).is_some_and(|lineage| lineage.has_override_after(cx.log(id).agreed_epoch()))
 }
 
 /// For the whole log, which the leader is believed to hold or to have deleted. Nobody has compared them.

@@ -59,11 +59,18 @@ pub(crate) struct Plan {
     /// Given if records expire by age. A segment goes when its newest record does, so one that took in younger
     /// records at every pass would never go.
     pub segment_age: Option<Duration>,
-    /// The pass only copies, to free the shared files that its inputs point into.
+    /// The pass only copies, as to free the shared files that its inputs point into.
     pub keeps_all: bool,
+    /// A copy puts the batches that end after this offset in another output than those that do not.
+    pub split_at: Option<Offset>,
 }
 
 impl Plan {
+    /// Whether batches with these ends may not share an output.
+    fn separates(&self, earlier_end: Offset, later_end: Offset) -> bool {
+        self.split_at.is_some_and(|at| earlier_end <= at && at < later_end)
+    }
+
     fn may_extend(&self, output: &Segment, input: &Segment) -> bool {
         let is_too_young = |age| output.base < input.base && input.arrived.since(output.created) >= age;
         output.size < self.segment_bytes && !self.segment_age.is_some_and(is_too_young)
@@ -161,7 +168,8 @@ impl Pass {
                 return Ok(batches);
             }
             // Stopping only when more is known to follow puts the last batch in the last slice.
-            if bytes >= self.limits.slice {
+            // A slice fills only one output.
+            if bytes >= self.limits.slice || bytes > 0 && self.plan.separates(self.cursor, scan.offset()) {
                 return Ok(batches);
             }
             self.cursor = scan.offset();
@@ -244,7 +252,11 @@ impl Pass {
             {
                 continue;
             }
-            if piece.is_none() && self.outputs.last().is_none_or(|last| !self.plan.may_extend(last, input)) {
+            let takes_it = |last: &Segment| {
+                self.plan.may_extend(last, input)
+                    && !self.plan.separates(last.end, batch.header().end_offset())
+            };
+            if piece.is_none() && !self.outputs.last().is_some_and(takes_it) {
                 let file = self.spare_file.take().expect("each slice comes with one");
                 self.outputs.push(Segment::new(file, base, input.created));
             }
@@ -290,6 +302,7 @@ mod tests {
             segment_bytes,
             segment_age,
             keeps_all,
+            split_at: None,
         };
         Pass { cursor: 20, ..Pass::new(plan, limits) }
     }

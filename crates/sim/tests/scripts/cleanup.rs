@@ -79,6 +79,61 @@ async fn force_on(sim: &Sim, partition: &TopicPartition, disks: Option<&Backup>)
     sim.settle().await;
 }
 
+/// Returns A's disks from before 8 more records and a compaction. They have all of the first 100.
+async fn compacted_beyond_a_backup(sim: &Sim) -> (TopicPartition, Backup) {
+    let lag = |ms: u32| [("min.compaction.lag.ms", ms.to_string())];
+    let config = [("cleanup.policy", "compact"), ("segment.ms", "200"), ("min.compaction.lag.ms", "3600000")];
+    let partition = sim.create_partition_with("t", &[A, B], &config).await;
+    sim.waive("t");
+    let mut producer = sim.producer(&partition).await;
+    (producer.least_record_bytes, producer.record_bytes) = (2000, 2001);
+    while producer.write().await < 99 {}
+    let backup = sim.copy_disks(A);
+    while producer.write().await < 107 {}
+    sim.configure_topic("t", &lag(0)).await;
+    sim.sleep(secs(30)).await;
+    let kept = [A, B].map(|broker| sim.records_on_disk(broker, &partition));
+    assert!(kept.iter().all(|&count| count < 50), "{kept:?}");
+    sim.configure_topic("t", &lag(3_600_000)).await;
+    (partition, backup)
+}
+
+async fn assert_both_hold_the_backup(sim: &Sim, partition: &TopicPartition) {
+    sim.sleep(secs(2)).await;
+    assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, partition)), [100, 100]);
+}
+
+#[test]
+fn a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced() {
+    apart(async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        force_on(sim, &partition, Some(&backup)).await;
+        assert_both_hold_the_backup(sim, &partition).await;
+        let files = sim.image().broker(B).unwrap().set_aside.clone();
+        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 1));
+    });
+}
+
+#[test]
+fn so_does_half_a_copy_of_a_compacted_log_which_need_not_be_cut() {
+    let lowered = [("replication: bytes in flight on a link", 256)].into();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        sim.wipe(B, &[Drive::Logs]);
+        sim.delay_jobs(B, JobKind::Journal, ms(20));
+        sim.start(B);
+        let end = || sim.log_of(B, &partition).map_or(0, |log| log.end);
+        sim.expect(FAILOVER, "B has begun to copy", || end() > 0).await;
+        sim.cut_power(A);
+        sim.sleep(secs(1)).await;
+        assert!(end() <= 100, "{}", end());
+        sim.cut_power(B);
+        sim.sleep(secs(5)).await;
+        force_on(sim, &partition, Some(&backup)).await;
+        assert_both_hold_the_backup(sim, &partition).await;
+    });
+}
+
 #[test]
 fn a_deletion_between_two_forced_elections_spares_the_records_that_come_back() {
     apart(async |sim| {

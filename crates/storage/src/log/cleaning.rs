@@ -84,6 +84,8 @@ impl Compacted {
 pub(crate) enum Need {
     /// Its tail would have filled or outlived a segment, or holds tombstones that are to go.
     Flush,
+    /// Its readers wait for a pass over this segment, whose end may not be committed for long.
+    Split(FileId),
     Pass {
         until: Offset,
     },
@@ -105,6 +107,17 @@ impl Log {
     /// topic is no longer compacted.
     pub fn comparable_from(&self) -> Offset {
         self.purged().max(self.state.cleaning.gaps_before)
+    }
+
+    /// Whether records may be missing because later ones have replaced them, here or in a log that it was copied from.
+    pub fn may_be_compacted(&self) -> bool {
+        self.retention.is_some_and(|retention| retention.compact)
+            || self.state.cleaning.cleaned.max(self.comparable_from()) > self.start()
+    }
+
+    /// Whether it was copied from a compacted log. The records that had replaced others there may lie beyond its end.
+    pub fn was_sent_gaps(&self) -> bool {
+        self.state.cleaning.gaps_before > self.start()
     }
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
@@ -226,6 +239,9 @@ impl Log {
         {
             return Need::Pass { until: last.end };
         }
+        if let Some(next) = self.segments().get(ripe.len()).filter(|next| self.holds_up_readers(next)) {
+            return Need::Split(next.file);
+        }
         if flush_in == Some(Duration::ZERO)
             || self.tail.unflushed_bytes() > retention.segment_bytes
             || (overdue > Some(flushed) && flush_in.is_some())
@@ -236,6 +252,11 @@ impl Log {
         Need::Wait(
             [flush_in, close_in, ripen_in, due_in].into_iter().flatten().filter(|it| !it.is_zero()).min(),
         )
+    }
+
+    /// A pass takes only segments that are wholly committed, and the high watermark of a lone leader does not rise.
+    fn holds_up_readers(&self, segment: &Segment) -> bool {
+        self.leads && self.must_compact_first(segment.base) && self.committed() < segment.end
     }
 
     /// The offset up to which the log must be compacted now, however little that gains.
@@ -282,6 +303,7 @@ impl Log {
             segment_bytes: retention.segment_bytes,
             segment_age: retention.max_age.filter(|_| retention.delete).map(|_| retention.segment_age),
             keeps_all: false,
+            split_at: None,
         })
     }
 
@@ -307,7 +329,13 @@ impl Log {
             segment_bytes,
             segment_age,
             keeps_all: true,
+            split_at: None,
         })
+    }
+
+    /// Only after [`Need::Split`]. The segment's committed batches get a file of their own.
+    pub(crate) fn plan_split(&mut self, file: FileId) -> Option<Plan> {
+        Some(Plan { split_at: Some(self.committed()), ..self.plan_copy(file)? })
     }
 
     pub(crate) fn compacted(&self) -> Compacted {

@@ -65,7 +65,7 @@ impl Store {
             }
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => wait(time_left),
-                Need::Flush => {
+                Need::Flush | Need::Split(_) => {
                     sweep.needy.extend(refill.then_some((id, 0, Vec::new())));
                     wait(Some(Duration::ZERO));
                 }
@@ -108,14 +108,18 @@ impl Store {
             let (id, until, skips) = self.sweep.needy.pop_front()?;
             let Some(log) = self.logs.get_mut(&id) else { continue };
             let time = self.timekeeper.time(now);
-            match log.compaction_need(time, self.limits.slice) {
-                Need::Wait(_) => {}
-                Need::Flush => self.flush(id, true),
-                Need::Pass { .. } => {
-                    let Some(plan) = log.plan_pass(time, until, skips) else { continue };
-                    self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
-                    self.sweep.compacting = Some(id);
+            let plan = match log.compaction_need(time, self.limits.slice) {
+                Need::Wait(_) => None,
+                Need::Flush => {
+                    self.flush(id, true);
+                    None
                 }
+                Need::Split(file) => log.plan_split(file),
+                Need::Pass { .. } => log.plan_pass(time, until, skips),
+            };
+            if let Some(plan) = plan {
+                self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
+                self.sweep.compacting = Some(id);
             }
         }
         let (id, mut pass) = (self.sweep.compacting?, self.sweep.resting.take()?);

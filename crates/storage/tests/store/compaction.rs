@@ -365,6 +365,35 @@ fn a_promise_that_came_with_a_purge_outlasts_a_power_cut() {
     assert_eq!(rig.after_power_cut(0).log().promised(), 2);
 }
 
+/// The high watermark of a lone leader stays where it is. What lies above it may yet be cut, or committed.
+#[test]
+fn a_promise_is_kept_although_its_segment_ends_with_batches_that_are_not_committed() {
+    let cases = [2, 3, 9, 30].into_iter().flat_map(|committed| [1, 2, 30].map(|more| (committed, more)));
+    for ((committed, uncommitted), segment_bytes) in cases.flat_map(|it| [(it, 600), (it, 1 << 20)]) {
+        let retention = Retention { segment_bytes, ..compacted() };
+        let mut rig = Rig::new(retention);
+        let value = |offset: u8| (offset != 1).then_some(offset);
+        let key = |offset: u8| if offset < 2 { 0 } else { 1 + offset % 3 };
+        let pairs = (0..committed + uncommitted).map(|offset| (key(offset), value(offset)));
+        let written = Vec::from_iter(pairs.flat_map(|pair| put(&mut rig, &[pair], Codec::None, None)));
+        let (below, above) = written.split_at(committed.into());
+        rig.store.commit(P, committed.into());
+        rig.store.promise(P, 2);
+        rig.wait(10);
+        assert!(!rig.log().must_compact_first(0), "{committed} {uncommitted} {segment_bytes}");
+        assert_eq!(rig.log().committed(), committed.into());
+
+        for mut rig in [rig.after_power_cut(0), rig] {
+            let kept = records(&rig.read_all(P));
+            assert!(kept[0].0 > 0 && kept.ends_with(above));
+            rig.store.truncate(P, committed.into());
+            let batches = rig.read_all(P);
+            assert_eq!(batches.last().unwrap().header().end_offset(), committed.into());
+            assert_eq!(table(&records(&batches)), table(below));
+        }
+    }
+}
+
 /// Seed 78023879 of 806633e. A replica that has yet to compact purges as it does so, whatever the age of its records.
 #[test]
 fn a_tombstone_outlasts_a_lag_that_was_raised_after_its_first_pass() {
