@@ -2,9 +2,12 @@
 //!
 //! It goes out in short rounds, one at a time, so that a checkpoint's many syncs never keep batches
 //! waiting in memory for long. A round that finds no room comes back, and goes on where it stopped.
+//!
+//! No step can be skipped, since a checkpoint would then free the journal that has the only copy of its batches. So one
+//! that the disk goes on refusing for another reason is a failed write. The next start puts those batches in new files.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use std::time::Duration;
 use shoal_base::{Moment, Offset, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
+use crate::bookmark::Bookmark;
 use crate::checkpoint::{self, Checkpoint};
 use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
 use crate::trouble::Trouble;
@@ -19,6 +23,8 @@ use crate::trouble::Trouble;
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);
 const RETRY: Duration = Duration::from_millis(500);
+/// So many rounds in a row may fail with an error that blames a file, which takes ten seconds.
+const MOST_REFUSALS: u32 = 20;
 
 pub(crate) enum Garbage {
     Segment(FileId),
@@ -45,6 +51,7 @@ enum Step {
     Shrink(&'static str, u64),
     Sync(String),
     SyncNames,
+    Bookmark(Bookmark),
     /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
     Save {
         checkpoint: Option<Box<Checkpoint>>,
@@ -61,10 +68,13 @@ pub(crate) struct Background {
     checkpoint: VecDeque<Step>,
     /// Files written since the last checkpoint began.
     unsynced: BTreeSet<String>,
+    /// The newest, until a round takes it.
+    bookmark: Option<Bookmark>,
     /// Which copy of the checkpoint to overwrite first.
     first_copy: usize,
     in_flight: bool,
     retry_at: Option<Moment>,
+    refusals: u32,
     reserve: Reserve,
     /// The part of the reserve that segments must leave.
     last_resort: u64,
@@ -107,6 +117,10 @@ impl Background {
 
     pub fn create(&mut self, name: String) {
         self.steps.extend([Step::Create(name), Step::SyncNames]);
+    }
+
+    pub fn save_bookmark(&mut self, bookmark: Bookmark) {
+        self.bookmark = Some(bookmark);
     }
 
     /// For a segment that was written by other means.
@@ -152,6 +166,7 @@ impl Background {
         if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
+        self.steps.extend(self.bookmark.take().map(Step::Bookmark));
         self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
         let steps = mem::take(&mut self.steps);
         self.in_flight.then(|| {
@@ -172,8 +187,17 @@ impl Background {
         self.in_flight = false;
         let handed_in_meanwhile = mem::replace(&mut self.steps, round.steps);
         self.steps.extend(handed_in_meanwhile);
-        self.retry_at = round.trouble.is_some().then_some(now + RETRY);
-        round.trouble.map_or(Ok(()), Err)
+        let is_refused = matches!(&round.trouble, Some(Trouble::Passing(error)) if blames_the_file(error));
+        self.refusals = if is_refused { self.refusals + 1 } else { 0 };
+        let trouble = match round.trouble {
+            Some(Trouble::Passing(error)) if self.refusals > MOST_REFUSALS => {
+                let files = self.steps.front().map(Step::files).unwrap_or_default();
+                Some(Trouble::Fatal(io::Error::other(format!("{files} cannot be written: {error}"))))
+            }
+            trouble => trouble,
+        };
+        self.retry_at = matches!(trouble, Some(Trouble::Passing(_))).then_some(now + RETRY);
+        trouble.map_or(Ok(()), Err)
     }
 }
 
@@ -209,13 +233,24 @@ impl Round {
 }
 
 impl Step {
+    /// What it works on, for an operator.
+    fn files(&self) -> String {
+        match self {
+            Self::Write(piece) => format!("{} or its index", piece.file.log_name()),
+            Self::Create(name) | Self::Sync(name) => name.clone(),
+            Self::Shrink(name, _) => (*name).to_owned(),
+            Self::Save { .. } => "the checkpoint".to_owned(),
+            Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) => "the folder".to_owned(),
+        }
+    }
+
     fn run(&mut self, disk: &dyn Disk, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
-        let unless_gone = |error: std::io::Error| match error.kind() {
+        let unless_gone = |error: io::Error| match error.kind() {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
         };
         // A file that is corrupt must not keep all other work waiting for its removal.
-        let unless_corrupt = |error: std::io::Error| {
+        let unless_corrupt = |error: io::Error| {
             if error.kind() != ErrorKind::NotFound && blames_the_file(&error) {
                 tracing::error!("a file that is no longer needed cannot be removed, and stays: {error}");
                 return Ok(());
@@ -251,6 +286,10 @@ impl Step {
                 Err(error) => unless_gone(error),
             },
             Self::SyncNames => disk.sync_names().map_err(Trouble::Fatal),
+            Self::Bookmark(bookmark) => {
+                bookmark.write(disk);
+                Ok(())
+            }
             Self::Save { checkpoint, bytes, copies } => {
                 if let Some(checkpoint) = checkpoint.take() {
                     *bytes = checkpoint.encode();

@@ -17,6 +17,7 @@
 //! [`Store`] never touches the disk after recovery. It hands out [`Job`]s, and hears how they went.
 
 mod background;
+mod bookmark;
 mod change;
 mod checkpoint;
 mod compaction;

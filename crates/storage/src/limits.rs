@@ -43,7 +43,7 @@ pub struct Limits {
     pub(crate) producers_of_a_log: u64,
     /// How long a segment that lies mostly before its log's start is left, before the rest of it is copied.
     pub(crate) trim_delay: Duration,
-    /// From a start to the first scrub. It is short, since the broker may soon restart again.
+    /// From a start to the first scrub. The time of earlier runs counts too, since the broker may soon restart again.
     pub(crate) first_scrub_pause: Duration,
     /// From the end of one scrub to the start of the next.
     pub(crate) scrub_pause: Duration,

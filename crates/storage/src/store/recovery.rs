@@ -18,6 +18,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::time::Duration;
 
 use shoal_base::{Moment, Offset, Timekeeper};
 use shoal_disk::Disk;
@@ -36,6 +37,7 @@ use super::timing::Timers;
 use super::upkeep::Upkeep;
 use super::verifying::Unverified;
 use crate::background::{Background, Garbage};
+use crate::bookmark::Bookmark;
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
@@ -174,6 +176,7 @@ impl Store {
         for (file, from) in suspected.into_iter().chain(short.into_iter().map(|file| (file, Offset::MAX))) {
             store.inspect(disk, file, from)?;
         }
+        store.scrub = Scrub::after(Duration::from_millis(store.timekeeper.uptime_ms()), Bookmark::read(disk));
         store.room.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
     }

@@ -112,12 +112,59 @@ fn a_broker_that_restarts_every_half_hour_is_scrubbed() {
     assert!(short_runs_find_damage(Limits::default(), 1800));
 }
 
-/// A known bug: `journal/bug-restarts-starve-scrub.md`.
 #[test]
-#[should_panic(expected = "each run has read the same")]
 fn so_is_one_whose_runs_are_shorter_than_a_pass() {
     assert!(short_runs_find_damage(Limits::tiny(), 60));
     assert!(short_runs_find_damage(Limits::tiny(), 12), "each run has read the same");
+}
+
+#[test]
+fn and_one_whose_runs_are_shorter_than_the_first_pause() {
+    let (mut rig, _) = filled();
+    let (name, size) = rig.segment_files().remove(3);
+    rig.disk.flip_bit(&name, size * 4);
+    let is_found = (0..10).any(|_| {
+        let disk = rig.disk.copy();
+        rig = Rig::with(Store::recover(&disk).unwrap(), disk);
+        rig.lead(P, keep_all());
+        for _ in 0..60 {
+            // As a broker's soundings do.
+            rig.store.touch(P);
+            rig.wait(1);
+        }
+        rig.log().is_damaged()
+    });
+    assert!(is_found);
+}
+
+/// The last run has got anywhere among three logs, and one of them may be gone.
+#[test]
+fn a_pass_that_begins_where_the_last_run_stopped_still_reads_everything() {
+    for (seconds, removes) in (8..30).flat_map(|seconds| [(seconds, false), (seconds, true)]) {
+        let mut rig = Rig::new(keep_all());
+        let logs = [0, 1, 2].map(partition);
+        for (id, offset) in logs.into_iter().flat_map(|id| (0..40).map(move |offset| (id, offset))) {
+            rig.store.open(id, keep_all());
+            rig.store.append(
+                rig.now,
+                id,
+                NewBatch::wrap(&[7; 100], 1, 0, None).place(offset, LeaderEpoch(0)),
+            );
+            rig.settle();
+        }
+        (0..seconds).for_each(|_| rig.wait(1));
+        let mut rig = Rig::on(rig.disk.copy());
+        logs.into_iter().for_each(|id| rig.store.open(id, keep_all()));
+        if removes {
+            rig.store.remove(logs[1]);
+        }
+        rig.settle();
+        let files = rig.segment_files();
+        files.iter().for_each(|(name, _)| rig.disk.flip_bit(name, 800));
+        (0..60).for_each(|_| rig.wait(1));
+        let found = logs.iter().filter_map(|&id| rig.store.log(id)).flat_map(|log| log.damage());
+        assert_eq!(found.count(), files.len(), "{seconds} {removes}");
+    }
 }
 
 #[test]

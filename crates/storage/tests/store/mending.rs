@@ -6,6 +6,7 @@ use shoal_disk::Disk;
 use crate::rig::{LANES, P, Rig, keep_all};
 
 const EIO: i32 = 5;
+const EMFILE: i32 = 24;
 const EUCLEAN: i32 = 117;
 
 /// Two stores with the same log, all of which has left memory.
@@ -114,9 +115,7 @@ fn the_scrub_goes_on_behind_damage_of_any_kind() {
     assert_eq!(Vec::from_iter(rig.log().damage()), [0..12, 24..25]);
 }
 
-/// A known bug: `journal/bug-unopenable-segment-counts-as-full.md`.
 #[test]
-#[should_panic(expected = "a disk with room counts as full")]
 fn a_segment_that_cannot_be_opened_does_not_make_the_disk_full() {
     let mut rig = Rig::new(keep_all());
     rig.fill(30);
@@ -125,6 +124,41 @@ fn a_segment_that_cannot_be_opened_does_not_make_the_disk_full() {
     rig.fill(30);
     rig.wait(600);
     assert!(!rig.store.health(rig.now).full, "a disk with room counts as full");
+}
+
+#[test]
+fn it_fails_the_store_and_a_restart_keeps_what_the_segment_was_to_take() {
+    for before in 30..35 {
+        let mut rig = Rig::new(keep_all());
+        let mut batches = rig.fill(before);
+        rig.wait(5);
+        let broken = rig.segment_files().pop().unwrap().0;
+        rig.disk.fail_opens(&broken, EUCLEAN);
+        batches.extend(rig.fill(30));
+        rig.wait(9);
+        assert_eq!(rig.store.health(rig.now).failed, None, "the error may yet pass");
+        rig.wait(2);
+        assert!(rig.store.health(rig.now).failed.unwrap().contains(&broken));
+
+        let mut rig = restarted(&rig);
+        batches.extend(rig.fill(30));
+        rig.wait(600);
+        let health = rig.store.health(rig.now);
+        assert!(!health.full && health.failed.is_none());
+        let lost = unreadable(&mut rig, &batches);
+        assert!(lost.iter().all(|offset| (24..before as Offset).contains(offset)), "{before}: {lost:?}");
+    }
+}
+
+#[test]
+fn a_lack_of_descriptors_never_fails_the_store() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(30);
+    rig.wait(5);
+    rig.segment_files().iter().for_each(|(name, _)| rig.disk.fail_opens(name, EMFILE));
+    rig.fill(30);
+    rig.wait(600);
+    assert_eq!(rig.store.health(rig.now).failed, None);
 }
 
 #[test]
