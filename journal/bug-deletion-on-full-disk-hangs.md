@@ -11,6 +11,7 @@ So one turn of the data thread took time by the square of the segments.
 
 **The fix.** The segments are handed in together, and one pass drops the writes to all of them (`storage/src/background.rs`).
 
-**The test.** The case `deletion-on-full-disk-hangs`. No test in CI shows it, since only the time that it takes was wrong.
+**The test.** The case `deletion-on-full-disk-hangs`. CI runs `room::removing_a_log_of_many_segments_from_a_disk_that_takes_no_writes_holds_up_no_turn`, which allows 2 s of
+CPU time. It takes 0.07 s, and was seen to fail with one pass for each segment.
 
 **The cost.** None.

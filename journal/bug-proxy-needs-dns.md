@@ -8,7 +8,8 @@
 
 **The cause.** By default HAProxy takes a server down when its name has not resolved for 30 s, and our configuration closes the connections of a server that is down.
 
-**The fix.** `deploy/haproxy-config` keeps the last address for 20 days, which is near the most that HAProxy's timers hold. The case `proxy-needs-dns` failed before that, and holds with it. No other test shows it, and CI does not run that case.
+**The fix.** `deploy/haproxy-config` keeps the last address for 20 days, which is near the most that HAProxy's timers hold. The case `proxy-needs-dns` failed before that, and holds with it. CI does not run that case, which takes a minute.
+It runs `documents::the_proxy_keeps_a_brokers_last_address_whatever_its_name_server_does`, which only reads the configuration, and was seen to fail without those lines.
 
 **The cost.** A name that is withdrawn no longer stops connections to its last address. The cluster's verdict on that broker still does. Configurations must be made anew to gain the fix.
 

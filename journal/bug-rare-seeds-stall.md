@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Two that are not mended look like faults of the checks. In a third, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. No test is marked for these three.
+**What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Two that are not mended look like faults of the checks. In a third, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
 **Found by:** the simulator's fresh seeds.
 
@@ -34,7 +34,7 @@ to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it
 
 **An alarm for records that could be read again** (97015435 at `d6bdc8e`). **This seed still fails.** We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
 copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not
-keep them apart. We have not changed the check. The trace showed two faults of the system, which are mended:
+keep them apart. We have not changed the check, and have kept the story as a script. The trace showed two faults of the system, which are mended:
 
 - Once a disk was well, a log's damaged segments were read again one for each half second. A read that succeeds is now followed at once by that of the log's next damage
   (`damage::once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause`).

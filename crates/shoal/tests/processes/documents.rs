@@ -64,3 +64,16 @@ fn the_readme_works() {
         .start("readme", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", address).env("MACHINE", machine))
         .succeeds();
 }
+
+/// The case `proxy-needs-dns` shows what HAProxy does without these lines.
+#[test]
+fn the_proxy_keeps_a_brokers_last_address_whatever_its_name_server_does() {
+    let configure =
+        |broker| Command::new(repository().join("deploy/haproxy-config")).arg(broker).output().unwrap();
+    let config = String::from_utf8(configure("0=broker0.example.com").stdout).unwrap();
+    let resolvers = config.split("\n\n").find(|section| section.starts_with("resolvers system")).unwrap();
+    for failure in ["nx", "other", "refused", "timeout"] {
+        assert!(resolvers.lines().any(|line| line.trim() == format!("hold {failure} 20d")), "{resolvers}");
+    }
+    assert!(!configure("0=broker0").status.success(), "HAProxy would never follow a name that is not whole");
+}

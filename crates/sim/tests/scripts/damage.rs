@@ -701,3 +701,23 @@ fn damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader() {
         sim.expect_throughout(FOR_GOOD, "A does not lead", || leader() != Some(A)).await;
     });
 }
+
+/// See `journal/bug-rare-seeds-stall.md`. The seeds take each such fault to be too short for an alarm, but do not keep
+/// them apart.
+#[test]
+#[should_panic(expected = "nothing was lost, but an alarm says")]
+fn short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A]).await;
+        sim.fail_reads(A, EIO);
+        sim.timeout(secs(1), sim.consumer(&partition).read_to(1)).await;
+        for _ in 0..4 {
+            sim.delay_jobs(A, JobKind::Reads, HANG);
+            sim.stop_failing_reads(A);
+            sim.sleep(secs(3)).await;
+            sim.fail_reads(A, EIO);
+            sim.delay_jobs(A, JobKind::Reads, ms(0));
+            sim.sleep(secs(3)).await;
+        }
+    });
+}

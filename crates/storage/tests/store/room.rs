@@ -1,5 +1,8 @@
 //! A full disk gets back the room that the write-ahead log took.
 
+use std::time::Duration;
+
+use shoal_base::{LeaderEpoch, NewBatch, Retention};
 use shoal_storage::{Limits, Store};
 
 use crate::rig::{P, Rig, keep_all};
@@ -30,4 +33,32 @@ fn removing_a_log_makes_room_although_only_the_write_ahead_log_holds_its_records
     disk.cut_power(1);
     let mut restarted = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
     assert_eq!(restarted.read_all(P), written);
+}
+
+/// Other programs cannot add to this, as they can to the time on a clock.
+fn cpu_time_of_this_thread() -> Duration {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let user_ticks = stat.rsplit_once(") ").unwrap().1.split(' ').nth(11).unwrap();
+    Duration::from_millis(10 * user_ticks.parse::<u64>().unwrap())
+}
+
+/// See `journal/bug-deletion-on-full-disk-hangs.md`.
+#[test]
+fn removing_a_log_of_many_segments_from_a_disk_that_takes_no_writes_holds_up_no_turn() {
+    let disk = shoal_disk::MemoryDisk::new();
+    let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
+    rig.lead(P, Retention { segment_bytes: 1, ..keep_all() });
+    rig.fill(2);
+    rig.disk.use_up_inodes(true);
+    for offset in 2..100_000 {
+        rig.store.append(rig.now, P, NewBatch::wrap(&[7; 100], 1, 0, None).place(offset, LeaderEpoch(0)));
+    }
+    rig.wait(1);
+    assert!(!rig.store.can_store(0), "the segments wait for inodes");
+
+    let before = cpu_time_of_this_thread();
+    rig.store.remove(P);
+    rig.settle();
+    let took = cpu_time_of_this_thread() - before;
+    assert!(took < Duration::from_secs(2), "it took {took:?}");
 }
