@@ -39,6 +39,7 @@ def lone_leader_stalls_java_consumer(cluster):
     followers = [broker for broker in replicas if broker != leader]
     for broker in followers:
         cluster.running[broker].send_signal(signal.SIGSTOP)
+        os.waitpid(cluster.running[broker].pid, os.WUNTRACED)  # Until then its threads may still copy a write.
     assert not (FAULT and cluster.write("t", batch(b"k", b"x")))
     cluster.end(*followers), time.sleep(10)
     reply = ask(leader, 23, 2, about("t", struct.pack(">ii", -1, 0)))

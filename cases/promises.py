@@ -360,7 +360,7 @@ def certificates_are_demanded(cluster):
         sh(f"cd {cluster.folder} && {NEW_KEY} -subj /CN={authority} -keyout {authority}.key -out {authority}.crt"), issue(authority, authority, "first")
     cluster.environment.update(SHOAL_TLS_CERT=f"{cluster.folder}/ours.pem", SHOAL_TLS_PEER_CA=f"{cluster.folder}/ours.crt")
     os.environ.update(SHOAL_TLS_CA=f"{cluster.folder}/ours.crt")
-    tap, heard = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)), b""
+    tap, heard = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)), bytearray()
     tap.setsockopt(socket.SOL_SOCKET, 33, 1 << 27), tap.settimeout(0)
     cluster.grow(3), cluster.create("t")
     assert cluster.cli("produce t", "<a secret cargo>\n").returncode == 0
