@@ -747,6 +747,15 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 | `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. Nobody else has checked that. |
 | `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
 
+## Turns on a starved machine
+
+[steady-tests](steady-tests.md#a-test-begins-when-there-is-room) has the cause and the runs.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Not yet checked by anybody else. |
+| The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | Not yet checked by anybody else. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -124,6 +124,32 @@ Where they passed, both took about as long to relieve the victim: 4 to 6 s when 
 Two runs of `.ci/run` were beside all other work. With one session's share, at a load of up to 385, eight of 132 fault tests and the login beside a flood failed: the deaf broker, the hung disk, the three of `slow`, the proxy (10.1 s), and two in which one request
 of the rig took over 2 s. With a higher priority, at `04dfcf1`, all 133 passed.
 
+## A test begins when there is room
+
+A third submission was refused because the host of CI's machine kept back 30 to 85% of its processors' time. The runner began 32 stories at once all the same, one broker took up to 12 s to start, and 30 fault tests failed.
+
+A test on real processes now waits for its turn (`crates/shoal/tests/processes/turns.rs`). The next in line watches the machine for a second, so at most one begins in each, and the next look sees it. There is no room for 2 s after
+a probe thread has waited for a core for longer than it worked, nor for 30 s after the host has stolen over a tenth of the time that was asked of it. A test begins anyway if no other runs, or after 8 s at the head of the line
+(3 s in `processes`). So on any machine the last story begins within about 18 minutes, and the last of `processes` within 6. The runner's notice that a test "has been running for over 60 seconds" counts that wait too.
+
+The expected failures that must not hold now run before those marked `luck`, among which are the heavy ones. That is a precaution: none held by mistake in either order, on two cores' time.
+
+We starved the suites with a quota of processor time, with 32 tests at once on 32 cores. Other work ran beside them, at loads of 50 to 350, and the host really stole time. The three of `stock_clients`, which run alone as before, were left out.
+
+| Suite | Turns | Cores' time | Stolen | Stories at once | Seconds | Failed |
+|---|---|--:|--:|--:|--:|---|
+| 131 fault tests | No | 2 | Up to 59% | 32 | Ended after 380 | **12 of the first 66** |
+| 131 fault tests | No | 6 | 9% | 26 | 159 | None |
+| 131 fault tests | Yes | 6 | 7 to 35% | 2.3, and at most 6 | 1,084 | None |
+| 118 on processes | Yes | 4 | Not kept | | 330 | None |
+
+A quota is gentler than a starved host, since it stops all cores together and spares the routers. That is probably why it took one of two cores to make the old suite fail.
+
+**What this cannot do.** A story that has begun is not protected, so a host that suddenly starves a full suite can still fail it, and so can one that cannot carry even two or three stories.
+
+Three tests of `slow` and `load::a_broker_that_leads_all…` failed on saturated cores at `057bc06`, and the last also at `0cdb847`. In two of `slow`, peers waited 59 to 198 ms for the healthy brokers too, so a sync of 120 ms did not stand out for long.
+The stuttering controller was never named. The busy broker's load was once moved 3 s too late, and once that broker lagged, by 513 ms against 151, just as the test asked for the status. Neither they nor the brokers were changed for that. They passed in the runs above that have turns.
+
 ## Marks and scripts, when the dice change
 
 `--every-mark` now names each mark that fewer than 16 of 2,000 seeds reach. At `51b49a6` the rarest had 7, 9, 9, 12 and 12 seeds, so other dice would have missed one about once in 800 commits. The run on crowded disks now
