@@ -138,7 +138,7 @@ We starved the suites with a quota of processor time, with 32 tests at once on 3
 
 | Suite | Turns | Cores' time | Stolen | Stories at once | Seconds | Failed |
 |---|---|--:|--:|--:|--:|---|
-| 131 fault tests | No | 2 | Up to 59% | 32 | Ended after 380 | **12 of the first 66** |
+| 131 fault tests | No | 2 | Up to 59% | 32 | Ended after 400 | **17 of the first 72** |
 | 131 fault tests | No | 6 | 9% | 26 | 159 | None |
 | 131 fault tests | Yes | 6 | 7 to 35% | 2.3, and at most 6 | 1,084 | None |
 | 118 on processes | Yes | 4 | Not kept | | 330 | None |
@@ -148,7 +148,7 @@ A quota is gentler than a starved host, since it stops all cores together and sp
 **What this cannot do.** A story that has begun is not protected, so a host that suddenly starves a full suite can still fail it, and so can one that cannot carry even two or three stories.
 
 Three tests of `slow` and `load::a_broker_that_leads_all…` failed on saturated cores at `057bc06`, and the last also at `0cdb847`. In two of `slow`, peers waited 59 to 198 ms for the healthy brokers too, so a sync of 120 ms did not stand out for long.
-The stuttering controller was never named. The busy broker's load was once moved 3 s too late, and once that broker lagged, by 513 ms against 151, just as the test asked for the status. Neither they nor the brokers were changed for that. They passed in the runs above that have turns.
+The stuttering controller was never relieved. The busy broker's load was once moved 3 s too late, and once that broker lagged, by 513 ms against 151, just as the test asked for the status. Neither they nor the brokers were changed for that. They passed in the runs above that have turns.
 
 ## Marks and scripts, when the dice change
 
