@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Account, Frame, Moment, Now, mark};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
 use slab::Slab;
@@ -77,18 +77,20 @@ pub(super) struct Poll {
     reads_due: Option<Moment>,
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
     is_held_up: bool,
+    /// Its client must not get a batch without records and nothing else.
+    pub wants_only_records: bool,
 }
 
 impl Poll {
     pub fn new(
         to: Responder,
         incremental: bool,
-        arrived: Moment,
+        arrival: Arrival,
         due: Moment,
         min_bytes: usize,
         max_bytes: usize,
     ) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrived };
+        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrival };
         Self {
             to,
             incremental,
@@ -100,6 +102,7 @@ impl Poll {
             is_full: false,
             reads_due: None,
             is_held_up: false,
+            wants_only_records: false,
         }
     }
 
@@ -112,10 +115,10 @@ impl Poll {
         mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
-    /// Until when it waits for a cold read, unless that time has passed.
+    /// Until when it waits for a cold read, unless that time has passed. A wait for a lease takes nothing from it.
     fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
         let until = *self.reads_due.get_or_insert(now + COLD_READ_WAIT);
-        Some(until.min(self.due + GRACE)).filter(|&until| now < until && !self.is_full)
+        Some(until).filter(|&until| now < until && !self.is_full)
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
@@ -241,11 +244,11 @@ impl Session {
             return None;
         }
         // All wait, or a slow consumer would only ever get the partitions whose leases are kept up by writes.
-        let arrived = poll.quota.arrived;
+        let arrival = poll.quota.arrival;
         let renewals = self
             .marked
             .iter()
-            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrived));
+            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrival));
         if let Some(until) = renewals.max() {
             poll.is_held_up = true;
             poll.set_alarm(Some(until), alarms);
@@ -345,9 +348,12 @@ impl Session {
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
         self.marked.sort_by_key(|&key| self.cursors[key].part);
-        parts.retain(|part| {
+        parts.retain_mut(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
+            if poll.wants_only_records && !part.has_records() {
+                part.batches.clear();
+            }
             let moved = mem::replace(&mut cursor.told, part.bounds) != part.bounds;
             // Unless the client moves on, it is owed the same records or error again.
             let spoke = part.error.is_some() || !part.batches.is_empty();
