@@ -761,6 +761,15 @@ So it is **narrower.** Nobody else has checked that.
 | `overdue_writes_time_out` | It was made to excuse a fenced replica also if the run had cut its leader off. | Wider than needed, says a second reader, and **taken back.** Metadata listed that replica as in sync, and [the broker's answer now agrees with that](bug-overdue-write-blames-replicas.md). |
 | `open_bugs::starved_failover_is_late` | It is expected to fail, and demanded a mean of 6 s over eight runs. The mean lies so near 6 s that it passed with two of five deals of the dice. It now demands 6 s of every run, as the promise does. | The demand is stricter. Nobody else has checked that. |
 
+## Turns on a starved machine
+
+[steady-tests](steady-tests.md#a-test-begins-when-there-is-room) has the cause and the runs.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Not yet checked by anybody else. |
+| The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | Not yet checked by anybody else. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
