@@ -21,6 +21,8 @@ pub struct Date {
     pub as_of: Now,
     /// The best estimate.
     pub unix_ms: i64,
+    /// By so much it may be early, since the answers took time.
+    pub lag_ms: i64,
     /// Whether a majority of clocks, and at least two, stand behind the estimate.
     pub agreed: bool,
     /// From the slowest to the fastest of the clocks that may be right.
@@ -38,6 +40,7 @@ impl Date {
         Self {
             as_of: now,
             unix_ms: now.unix_ms,
+            lag_ms: 0,
             agreed: false,
             possible_ms: now.unix_ms..=now.unix_ms,
             pending: false,
@@ -132,7 +135,10 @@ impl Timekeeper {
             }
             _ => self.time(now).unix_ms,
         };
-        if date_ms.abs_diff(now.unix_ms) <= Date::TOLERANCE_MS { now.unix_ms } else { date_ms }
+        if date_ms.abs_diff(now.unix_ms) <= Date::TOLERANCE_MS {
+            return now.unix_ms;
+        }
+        date_ms.saturating_add(self.date.as_ref().map_or(0, |date| date.lag_ms))
     }
 
     /// The dates that it may be. A client's timestamp is refused only if it fits none of them.

@@ -44,10 +44,12 @@ pub struct Clocks {
     ask_at: Moment,
     /// While too few have answered, we ask again after this long, which doubles each time.
     retry: Duration,
-    /// What each clock of the panel read, and when we heard so.
-    answers: BTreeMap<BrokerId, (i64, Now)>,
+    /// What each clock of the panel read, when we heard so, and how long its answer had taken.
+    answers: BTreeMap<BrokerId, (i64, Now, Duration)>,
     /// The last date that was agreed, and when. We can go on from it by the monotonic clock.
     last_agreed: Option<(i64, Moment)>,
+    /// By so much that date may have been early.
+    lag_ms: i64,
     leaps: Leaps,
     started: Now,
     /// `None` once enough clocks have answered.
@@ -76,6 +78,7 @@ impl Clocks {
             retry: FIRST_RETRY,
             answers: BTreeMap::new(),
             last_agreed: None,
+            lag_ms: 0,
             leaps: Leaps::default(),
             started: now,
             pending_until: Some(now.at),
@@ -105,7 +108,7 @@ impl Clocks {
     pub fn handle_answer(&mut self, now: Now, from: BrokerId, asked_at: Moment, unix_ms: i64) {
         if now.at - asked_at <= LONGEST_ROUND_TRIP && self.panel.iter().any(|member| member.id == from) {
             let lacked_answers = self.lacks_answers();
-            self.answers.insert(from, (unix_ms, now));
+            self.answers.insert(from, (unix_ms, now, now.at - asked_at));
             if lacked_answers && !self.lacks_answers() {
                 (self.has_news, self.pending_until) = (true, None);
             }
@@ -152,8 +155,16 @@ impl Clocks {
             // Too late a timestamp on a record does less harm than too early a one.
             let unix_ms = unix_ms.max(expected_ms.unwrap_or(unix_ms));
             (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
-            let date =
-                Date { as_of: now, unix_ms, agreed: expected_ms.is_none(), possible_ms, pending: false };
+            let slowest = self.answers.values().map(|&(_, _, took)| took).max().unwrap_or_default();
+            self.lag_ms = slowest.as_millis() as i64;
+            let date = Date {
+                as_of: now,
+                unix_ms,
+                lag_ms: self.lag_ms,
+                agreed: expected_ms.is_none(),
+                possible_ms,
+                pending: false,
+            };
             return Comparison { date, state, renewal_ms };
         }
 
@@ -186,13 +197,13 @@ impl Clocks {
             (_, None) if readings.len() >= self.needed() => (*known.end(), known),
             (_, None) => (*known.end(), i64::MIN..=i64::MAX),
         };
-        Date { as_of: now, unix_ms, agreed: false, possible_ms, pending }
+        Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: false, possible_ms, pending }
     }
 
     /// We carry an answer forward by our own two clocks, so it is worth nothing once those have parted.
     fn forget_stale_answers(&mut self, now: Now) {
         let had_enough = !self.lacks_answers();
-        self.answers.retain(|_, &mut (_, heard)| {
+        self.answers.retain(|_, &mut (_, heard, _)| {
             let (age, age_by_wall_ms) = (now.at - heard.at, now.unix_ms.saturating_sub(heard.unix_ms));
             age <= PAUSES_AN_ANSWER_LASTS * self.pause
                 && age_by_wall_ms.abs_diff(age.as_millis() as i64) <= OWN_CLOCKS_PART_MS
@@ -205,7 +216,7 @@ impl Clocks {
     /// What the panel's clocks read now, at least, in order.
     fn readings(&self, now: Now) -> Vec<i64> {
         let theirs =
-            self.answers.values().map(|&(unix_ms, heard)| unix_ms.saturating_add(now.ms_since(heard)));
+            self.answers.values().map(|&(unix_ms, heard, _)| unix_ms.saturating_add(now.ms_since(heard)));
         let own = self.is_on_panel().then_some(now.unix_ms);
         let mut readings: Vec<_> = theirs.chain(own).collect();
         readings.sort_unstable();
@@ -275,7 +286,7 @@ fn leapt(ahead_ms: i64, recorded: ClockState) -> ClockState {
 
 #[cfg(test)]
 mod tests {
-    use shoal_base::Incarnation;
+    use shoal_base::{Incarnation, Timekeeper};
 
     use super::*;
 
@@ -336,6 +347,17 @@ mod tests {
         assert_eq!(panel(&[1, 2, 1, 2, 3, 4]), [0, 1, 4]);
         assert_eq!(panel(&[1, 2, 1, 2]), [0, 1]);
         assert_eq!(panel(&[1, 1, 1]), [0]);
+    }
+
+    #[test]
+    fn a_broker_whose_clock_is_wrong_stamps_nothing_early_though_the_answers_were_slow() {
+        let now = Now { at: Moment::START + ms(700), unix_ms: TRUE_MS + 700 - WEEK_MS };
+        let mut clocks = Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), now) };
+        [1, 2].into_iter().for_each(|id| clocks.handle_answer(now, sender(id).id, Moment::START, TRUE_MS));
+        let mut keeper = Timekeeper::default();
+        keeper.set_date(clocks.compare(now, None).date);
+        assert_eq!(keeper.timestamp(now), TRUE_MS + 700);
+        assert_eq!(keeper.time(now).unix_ms, TRUE_MS, "things age by the earliest that it may be");
     }
 
     #[test]
