@@ -188,6 +188,10 @@ impl Clocks {
         let carried = self.last_agreed.map(carry_on);
         let from_start = carry_on((self.started.unix_ms, self.started.at));
         let known = span(readings.iter().copied().chain([now.unix_ms, carried.unwrap_or(from_start)]));
+        // After a blackout every clock may be far behind, each by its own amount.
+        let on_record = self.leaps.carried_ms(now.at).filter(|_| self.panel.len() > 1);
+        let known =
+            span([*known.start(), *known.end()].into_iter().chain(on_record.filter(|it| it > known.end())));
         let pending = self.panel.len() > 1 && self.pending_until.is_some_and(|until| now.at < until);
         let (unix_ms, possible_ms) = match (self.panel.len(), carried) {
             (1, _) => (now.unix_ms, known),

@@ -57,6 +57,11 @@ impl Leaps {
         self.confirmed_ms = image.settings().confirmed_date_ms;
     }
 
+    /// The date on record, carried on. It is early by the time for which every broker was down, and by the record's age.
+    pub fn carried_ms(&self, now: Moment) -> Option<i64> {
+        self.base.map(|(unix_ms, since)| unix_ms.saturating_add((now - since).as_millis() as i64))
+    }
+
     /// A few brokers renew the date. The others do so only if those have fallen behind, as by a restart of them all.
     pub fn judge(&mut self, now: Moment, agreed_ms: i64, is_first_to_renew: bool) -> Belief {
         let (base_ms, since) = *self.base.get_or_insert((agreed_ms, now));

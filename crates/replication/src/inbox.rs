@@ -208,8 +208,9 @@ impl Replicas {
             Some(partition) => partition.epoch <= session.epoch,
             None => image.topic(id.topic).is_some() || id.topic >= image.next_topic_id(),
         };
+        // Only one message is kept, and a follower does not repeat these. A late report of an earlier session must not displace it.
         if may_come
-            && !matches!(said, FromFollower::Synced(_) | FromFollower::Saved(_) | FromFollower::Deleted(_))
+            && matches!(said, FromFollower::Follow(_) | FromFollower::Damaged | FromFollower::Leave(_))
             && let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut())
         {
             link.early.insert(id, (session, said));

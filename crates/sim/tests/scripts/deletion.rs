@@ -66,6 +66,31 @@ fn no_two_of_five_voters_can_bring_the_date_forward_together() {
     }
 }
 
+/// As when the machines have no batteries, and their time service starts late.
+#[test]
+fn clocks_that_come_up_far_behind_and_apart_refuse_no_right_timestamp_and_their_return_deletes_nothing() {
+    script(Setup::of(3), async |sim| {
+        let brokers = sim.brokers();
+        sim.settle().await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let config = [("message.timestamp.type", "LogAppendTime")];
+        let stamped = sim.create_partition_with("stamped", &brokers, &config).await;
+        let dated = sim.create_partition("dated", &brokers).await;
+        sim.sleep(secs(5)).await;
+        for &broker in &brokers {
+            sim.cut_power(broker);
+            sim.set_wall_clock_error(broker, -8 * DAY_MS - 10_000 * i64::from(broker.0));
+        }
+        brokers.iter().for_each(|&broker| sim.start(broker));
+        sim.sleep(secs(12)).await;
+        sim.producer(&stamped).await.write().await;
+        sim.within(secs(5), "a right timestamp is taken", sim.producer(&dated).await.write()).await;
+        brokers.iter().for_each(|&broker| sim.set_wall_clock_error(broker, 0));
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(start(sim, brokers[0], &stamped), 0);
+    });
+}
+
 /// As when the one time server is wrong. What is due by the time that has really passed still goes.
 #[test]
 fn clocks_that_leap_ahead_together_delete_nothing_early() {
@@ -527,6 +552,32 @@ fn tombstones_do_not_age_while_a_trusted_follower_has_yet_to_compact() {
         sim.expect_throughout(secs(6), "the tombstones stay", || !is_purged(A)).await;
         sim.delay_jobs(B, JobKind::Segments, Duration::ZERO);
         sim.expect(FAILOVER, "they go everywhere", || [A, B, C].into_iter().all(is_purged)).await;
+    });
+}
+
+/// B's promise of the last epoch is synced after it has asked to follow in the next, of which A has yet to hear.
+#[test]
+fn a_late_promise_does_not_keep_a_follower_from_its_next_session() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        sim.slow_disk(B, Drive::Logs, ms(30));
+        sim.delay_metadata(A, ms(400));
+        let (mut producer, until) = (sim.producer(&partition).await, sim.now() + secs(60));
+        producer.tombstone_share = 1.0;
+        sim.spawn(async move |sim| {
+            while sim.now() < until {
+                producer.enqueue(1).await;
+                sim.sleep(ms(10)).await;
+            }
+            producer.flush().await;
+        });
+        for host in [BrokerId(0), C].into_iter().cycle().take_while(|_| sim.now() < until) {
+            sim.reassign(&partition, Some(&[A, B, host])).await.unwrap();
+            sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
+            sim.sleep(secs(3)).await;
+            let follows = || standing(sim, &partition, B) == Standing::Trusted;
+            sim.expect(FAILOVER, "B follows again", follows).await;
+        }
     });
 }
 
