@@ -23,6 +23,19 @@ No real machine was suspended.
 
 **The cost.**
 
-- A fetch that finds records waiting takes a round trip to the in-sync followers, and two small messages for each of them and each such partition. A fetch holds 2 MiB at most, so a follower that is 50 ms away holds a connection that catches up to about 40 MB a second.
+- A fetch that finds records waiting takes a round trip to the in-sync followers, and two small messages for each of them and each such partition. Stock clients ask for 1 MiB of a partition, and often get less.
+  So **beside a follower that is 50 ms away, a consumer that is behind reads only about 10 MB a second from a partition.** If more is written, it never catches up, and retention can pass it.
 - While an in-sync follower is down or out of reach, each such fetch waits for two looks of replication's timer, which are 25 ms apart, and for the controller. A broker then asks the controller up to 40 times a second.
 - Reads stop at once, and not after 500 ms, when such a follower and the controller are both out of reach.
+
+An independent check of the fix measured this with librdkafka, on a busy machine. The yardstick was not run.
+
+| | Before | With the fix |
+|---|--:|--:|
+| All well on loopback, with 1 or 6,000 partitions | | No difference |
+| One follower 50 ms away, 15 MB written a second, and a consumer that starts 5 s late: its lag in MB, every 5 s | 73, 0, 0, 0, 0 | 72, 113, 147, 189, 219 |
+| One follower 80 ms away: seconds to read 100 MB | 0.8, 1.8 | 15.3, 15.8 |
+| Two copies, of which the follower is dead and still in sync: seconds to read 100 MB | 1.0, 0.7 | 18.2, 19.0 |
+| The same with fetches of 64 KiB: MB a second | 85 | 0.7 |
+
+To ask the controller at once, and whenever a follower is far, would hide most of that wait. It was not tried, since every broker of a cluster that is well could then ask it hundreds of times a second.
