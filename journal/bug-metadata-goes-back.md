@@ -43,7 +43,7 @@ On real processes, the cases `overwritten-voters-outvote` and `old-voters-ignore
 **The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and three messages have a new field at their ends, which older brokers skip.
 
 **Its limits.** A witness does not know the decisions of its last second, and nor does a memo. The alarm needs the witness's call to reach a leader that still has that index in memory, which is about 1,000 entries.
-Unlike a take-over, it skips no leader epochs and no indexes. So a witness of the lost history that stays down, and returns just during a later blackout that a voter does not survive, makes that election wait for `--take-over`. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
+Unlike a take-over, it skips no indexes, and leader epochs only [by chance](bug-two-histories-one-epoch.md). So a witness of the lost history that stays down, and returns just during a later blackout that a voter does not survive, makes that election wait for `--take-over`. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
 
 **What an independent check found by reading.** Each test named here is in `witnesses.rs`, and was seen to fail without its fix.
 

@@ -20,6 +20,8 @@ use std::cmp::Reverse;
 use std::mem;
 use std::time::Duration;
 
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
 use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
@@ -36,6 +38,9 @@ use crate::{disks, floors, leadership, lineages, words};
 /// never cut short, since the third member needs time to find the successor.
 const WAIT_FOR_ALL: Duration = LogReport::HALF_WAIT.saturating_mul(2);
 const EPOCH_LEAP: i32 = 10_000;
+/// An election among restarted replicas skips fewer epochs than this, at random. Brokers that are restored from a backup
+/// would otherwise begin the very epoch with which the lost history began, and logs with equal epochs pass for equal.
+const MOST_SKIPPED: i32 = 1_000;
 
 #[derive(Default)]
 pub struct Reports {
@@ -74,7 +79,7 @@ impl Reports {
         self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
     }
 
-    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations) {
+    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations, rng: &mut SmallRng) {
         let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
         stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
         for id in stirred {
@@ -86,7 +91,7 @@ impl Reports {
             let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
-            let epoch = self.crown(draft, id, &before, before.clone(), winner);
+            let epoch = self.crown(draft, id, &before, before.clone(), winner, rng);
             // A backup of a broker whose replica was removed may yet turn up.
             if !unheard.is_empty() || draft.image().lineage(id).is_some_and(Lineage::has_removals) {
                 draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0), &unheard));
@@ -142,6 +147,7 @@ impl Reports {
         before: &Partition,
         mut after: Partition,
         winner: BrokerId,
+        rng: &mut SmallRng,
     ) -> LeaderEpoch {
         for replica in after.replicas.iter_mut().filter(|replica| replica.broker == winner) {
             replica.standing = Standing::Trusted;
@@ -150,7 +156,8 @@ impl Reports {
         let newest = self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max();
         let ahead = newest.filter(|&stamp| stamp >= before.epoch);
         mark!("controller: logs are ahead of the metadata", if ahead.is_some());
-        after.epoch = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
+        let earliest = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
+        after.epoch = LeaderEpoch(earliest.0.saturating_add(rng.random_range(0..MOST_SKIPPED)));
         let epoch = after.epoch;
         leadership::settle(draft, id.topic, &mut after);
         draft.change(id, before, after);

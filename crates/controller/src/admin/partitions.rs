@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Floor, Motion, Partition, Prefix, Record, RefusalKind, Replica, Standing};
 
@@ -72,7 +73,13 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     Ok(())
 }
 
-pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up: &[BrokerId]) -> Answer {
+pub fn elect_unvouched(
+    draft: &mut Draft,
+    reports: &Reports,
+    id: PartitionId,
+    up: &[BrokerId],
+    rng: &mut SmallRng,
+) -> Answer {
     let image = draft.image();
     let before = find_partition(image, id)?;
     if before.leader.is_some() {
@@ -135,7 +142,7 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
     let parted_from = reach.and_then(|it| image.lineage(id)?.parted_from(it.epoch, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
-    let epoch = reports.crown(draft, id, &before, after, best.broker);
+    let epoch = reports.crown(draft, id, &before, after, best.broker, rng);
     draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed, reach));
     Ok(())
 }

@@ -1,8 +1,10 @@
 //! Brokers fail, restart and resign, one short story each.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
+use shoal_controller::Controller;
 use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};
 
 use crate::world::{P, World, ids};
@@ -323,7 +325,22 @@ fn a_single_copy_vouches_for_itself_in_a_new_epoch() {
     world.create_as("t", NewPartitions::Placed { count: None, copies: None }).unwrap();
     world.restart([0]);
     world.report(0, 0, 5);
-    assert_eq!((world.show().as_str(), world.p().epoch), ("0*", LeaderEpoch(2)));
+    assert_eq!(world.show(), "0*");
+    assert!(world.p().epoch >= LeaderEpoch(2));
+}
+
+/// As controllers do whose disks were restored from one backup.
+#[test]
+fn the_same_election_among_restarted_replicas_begins_another_epoch_each_time() {
+    let epoch = |seed| {
+        let mut world = world();
+        world.controller = Controller::new(BrokerId(0), seed, world.now, world.age);
+        world.restart([1, 2, 3]);
+        [1, 2, 3].into_iter().for_each(|broker| world.report(broker, 0, 5));
+        assert!(world.p().leader.is_some());
+        world.p().epoch
+    };
+    assert!(BTreeSet::from_iter((0..20).map(epoch)).len() > 15);
 }
 
 #[test]

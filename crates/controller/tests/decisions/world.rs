@@ -382,7 +382,10 @@ fn check_change(before: &Partition, after: &Partition, is_forced: bool) {
     let removed = before.brokers().any(|broker| after.replica(broker).is_none());
     if before.leader != after.leader || removed {
         let step = if is_forced { FORCED_EPOCH_STEP } else { 1 };
-        assert_eq!(after.epoch.0, before.epoch.0 + step, "{before:?} to {after:?}");
+        let winner = after.leader.and_then(|leader| before.replica(leader));
+        let is_unvouched = is_forced || winner.is_some_and(|it| it.standing != Standing::Trusted);
+        let skipped = after.epoch.0 - before.epoch.0 - step;
+        assert!((0..if is_unvouched { 1000 } else { 1 }).contains(&skipped), "{before:?} to {after:?}");
     }
     assert!(after.epoch >= before.epoch);
     assert_eq!(after.brokers().collect::<BTreeSet<_>>().len(), after.replicas.len());
