@@ -1,6 +1,8 @@
 # cut-copy-keeps-its-holes
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** After committed records of a compacted partition are given up, a copy that may have holes is set aside whole and fetched anew. Without room for that file it waits, and only its broker's log says why. If the leader turns out to be damaged, reads stop there and writes may stop, though the records are in that file. A few kinds of holes are not noticed. `cleanup::but_not_before_its_leader_has_been_read` is expected to fail.
 
 **Found by:** an independent check of the operator's tools, at `4cce615`.
 
@@ -11,11 +13,15 @@ So the keys vanished at the next change of leader, and from every disk once the 
 
 **The fix** (`replication/src/follower.rs`). Such a log starts over, and copies the leader's. It is first set aside whole, since nobody has read the leader's. That happens in two cases.
 
-- It may have been compacted, and must cut committed records that the leader is known to lack. That covers overrides, take-overs and elections that old disks have won.
-- It was copied with gaps, and a leader has been forced since. Half a copy need not be cut at all, although the records that made its gaps are lost.
+- It must cut committed records that the leader is known to lack, and a pass has covered some of those or it was copied with gaps. That covers overrides, take-overs and elections that old disks have won.
+- It was copied with gaps, is out of sync or has no stamp, and a leader has been forced since. Half a copy need not be cut at all, although the records that made its gaps are lost.
 
-**The tests.** `cleanup::a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced` and `so_does_half_a_copy_of_a_compacted_log_which_need_not_be_cut` were seen to fail without the fix. The case is `cut-copy-keeps-its-holes`.
+**The tests.** `cleanup::a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced` and `half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut` were seen to fail without the fix. The case is `cut-copy-keeps-its-holes`.
 
-**The cost.** After such a loss, each returning copy of a compacted partition writes one more file, which counts as unconfirmed, and is fetched anew before it is in sync. So it no longer mends damage in the leader's copy; those records are then only in that file.
+**The cost.** After such a loss, each such copy writes one more file, which counts as unconfirmed, and is fetched anew before it is in sync. So it no longer mends damage in the leader's copy; those records are then only in that file.
 
-**Limits,** known by reading. Half a copy is not recognised if no leader was forced, as when two old disks win an election, or if compaction had thinned its batches without removing any.
+**The first form went too far.** Every copy of a compacted topic that lost a committed record started over. An independent check of the fix gave up one record where no key had ever been replaced. The partition then took no writes if the forced leader had
+eight bad bytes, or if the log filled over half of its followers' disks. Such copies are now only cut (`cleanup::a_copy_whose_lost_end_has_replaced_nothing_is_only_cut`, and the cases `start-over-drops-the-sound-copies` and `start-over-needs-half-the-disk`).
+Both stalls remain for a copy that may have holes. We keep the fix, since they destroy nothing and the old bug did so in silence. The cure would be for the leader to read its log through first and say so, after which no file is needed. That was not built.
+
+**Holes that are not noticed,** by reading. Half a copy is not recognised if no leader was forced, as when two old disks win an election. Nor is a restarted copy whose source had thinned its batches without removing any, or a log that a mend has made count as less compacted than it is.

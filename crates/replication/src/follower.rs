@@ -119,8 +119,8 @@ impl Follower {
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
         let is_done = match message {
-            // It may be half a copy, whose gaps were left by records that the override has given up.
-            FromLeader::Begin { .. } if cx.log(id).was_sent_gaps() && has_missed_override(cx, id) => {
+            // The override may have given up the records that left its gaps.
+            FromLeader::Begin { .. } if may_be_half_a_copy(cx, id) && has_missed_override(cx, id) => {
                 self.end_session(cx);
                 cx.links.send(
                     self.leader,
@@ -176,7 +176,7 @@ impl Follower {
             return false;
         }
         let start = cx.log(id).start();
-        let leaves_holes = |to| cx.log(id).may_be_compacted() && is_loss(cx, id, to, comparable_from);
+        let leaves_holes = |to| cx.log(id).may_be_compacted_by(to) && is_loss(cx, id, to, comparable_from);
         mark!("replication: a follower cuts back its log");
         match shared {
             Some(shared) if shared > start && leaves_holes(shared) => return start_over(cx, id),
@@ -305,6 +305,12 @@ fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
         cx.store.discard_damage(id);
     }
     may_discard
+}
+
+/// Whether the log was copied from a compacted one, and may end before the records that replaced what it lacks.
+fn may_be_half_a_copy(cx: &Context, id: PartitionId) -> bool {
+    let is_in_sync = || cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
+    cx.log(id).was_sent_gaps() && (cx.log(id).stamp().is_none() || !is_in_sync())
 }
 
 /// For a compacted log that may lack records which the leader has, because the ones that replaced them are lost. Returns

@@ -114,8 +114,45 @@ fn a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_repl
     });
 }
 
+/// See `journal/bug-cut-copy-keeps-its-holes.md`.
 #[test]
-fn so_does_half_a_copy_of_a_compacted_log_which_need_not_be_cut() {
+#[should_panic(expected = "a copy was emptied although its leader cannot be read")]
+fn but_not_before_its_leader_has_been_read() {
+    apart(async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(A);
+        sim.sleep(secs(8)).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.fail_reads(A, 5);
+        sim.start(B);
+        sim.sleep(secs(5)).await;
+        assert!(
+            sim.records_on_disk(B, &partition) > 0,
+            "a copy was emptied although its leader cannot be read"
+        );
+    });
+}
+
+#[test]
+fn a_copy_whose_lost_end_has_replaced_nothing_is_only_cut() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("cleanup.policy", "compact")]).await;
+        sim.waive("t");
+        let mut producer = sim.producer(&partition).await;
+        while producer.write().await < 99 {}
+        let backup = sim.copy_disks(A);
+        while producer.write().await < 107 {}
+        force_on(sim, &partition, Some(&backup)).await;
+        assert_both_hold_the_backup(sim, &partition).await;
+        let files = sim.image().broker(B).unwrap().set_aside.clone();
+        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 0));
+    });
+}
+
+#[test]
+fn half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut() {
     let lowered = [("replication: bytes in flight on a link", 256)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;

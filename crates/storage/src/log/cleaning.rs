@@ -109,10 +109,9 @@ impl Log {
         self.purged().max(self.state.cleaning.gaps_before)
     }
 
-    /// Whether records may be missing because later ones have replaced them, here or in a log that it was copied from.
-    pub fn may_be_compacted(&self) -> bool {
-        self.retention.is_some_and(|retention| retention.compact)
-            || self.state.cleaning.cleaned.max(self.comparable_from()) > self.start()
+    /// Whether records from this offset on may have replaced earlier ones, here or in a log that it was copied from.
+    pub fn may_be_compacted_by(&self, from: Offset) -> bool {
+        self.clean_before() > from || self.was_sent_gaps()
     }
 
     /// Whether it was copied from a compacted log. The records that had replaced others there may lie beyond its end.
