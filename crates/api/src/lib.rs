@@ -57,6 +57,8 @@ pub use table::supported_versions;
 /// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
 /// part of the largest request takes a tenth of a second.
 const LARGEST_WITHOUT_RIGHTS: usize = 4 << 20;
+/// For a request that needs no echo, but waits for a sign that its client is still there.
+const LOOK_AGAIN_FOR_CLIENT: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub enum Output {
@@ -193,6 +195,8 @@ impl Api {
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
         if request.pipelines() && !request.is_awaited_write() {
             self.connections.producer_debt(now, connection, request)
+        } else if request.deletes_offsets() && request.may_be_given_up {
+            LOOK_AGAIN_FOR_CLIENT
         } else if self.registered {
             let has_controller = self.quorum.controller.is_some();
             self.gate.delay(now, connection, request.echo_need, has_controller, request.may_be_given_up)

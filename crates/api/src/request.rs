@@ -131,6 +131,11 @@ impl Request {
         self.header.key == ApiKey::OffsetCommit
     }
 
+    /// Whether it deletes committed offsets. If its client has gone, it must be dropped too.
+    pub fn deletes_offsets(&self) -> bool {
+        matches!(self.header.key, ApiKey::DeleteGroups | ApiKey::OffsetDelete)
+    }
+
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
     pub fn awaits_echo(&self) -> bool {
         self.echo_need != EchoNeed::None

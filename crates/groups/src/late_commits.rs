@@ -102,8 +102,8 @@ impl Fence {
         let ends_older = sender.is_member || step == Ordering::Less;
         let oldest_to_change = if ends_older { before.max(sender.connection) } else { before };
         let successor = match self.last {
-            Some(last) if last.who != sender.who => 0,
             Some(_) if sender.connection >= self.oldest_to_lower => sender.connection,
+            Some(last) if last.who != sender.who => 0,
             _ if sender.has_waited => self.successor.min(sender.connection),
             _ => self.successor,
         };

@@ -117,16 +117,17 @@ impl<S: Socket> Connection<S> {
 
     /// Whether the client has hung up on what must not be carried out without it, or cannot be answered.
     pub fn has_given_up(&self) -> bool {
-        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes || self.commits_next())
+        self.socket.has_hung_up()
+            && (self.socket.is_broken() || self.awaits_writes || self.changes_offsets_next())
     }
 
     /// Whether its visit must wait for its socket: to take a request, or to see that a commit has not been given up.
     pub fn awaits_socket(&self) -> bool {
-        self.socket.is_lent() && (self.next.is_none() || self.commits_next())
+        self.socket.is_lent() && (self.next.is_none() || self.changes_offsets_next())
     }
 
-    fn commits_next(&self) -> bool {
-        matches!(&self.next, Some(Ok(Incoming::Request(request))) if request.is_commit())
+    fn changes_offsets_next(&self) -> bool {
+        matches!(&self.next, Some(Ok(Incoming::Request(request))) if request.is_commit() || request.deletes_offsets())
     }
 
     /// Whether the client has just hung up on a request. One that only closes its own half still gets an answer that

@@ -8,7 +8,7 @@
 //! - One that ends a silence, and may have spent that in the network. It waits a moment, since a close would follow it
 //!   closely.
 //!
-//! Nothing is refused for this. The wait is part of that for an echo, and is judged as such if it is long.
+//! Nothing is refused for this. If the change needs an echo, the wait is part of that for the echo, and is judged as such.
 
 use std::time::Duration;
 

@@ -120,8 +120,8 @@ impl<S: Socket> Scheduler<S> {
             {
                 Some(Incoming::Request(mut request)) => {
                     request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
-                    request.may_be_given_up =
-                        request.requires_echo() && connection.presence.is_in_doubt(now, &connection.socket);
+                    request.may_be_given_up = (request.requires_echo() || request.deletes_offsets())
+                        && connection.presence.is_in_doubt(now, &connection.socket);
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };
                     let connection = &mut self.connections[key.slot];

@@ -121,3 +121,20 @@ fn a_change_that_ends_a_silence_waits_for_a_close_and_no_other_request_does() {
         assert_eq!(go_in(&mut scheduler, 5200), usize::from(!has_hung_up));
     }
 }
+
+#[test]
+fn a_deletion_of_groups_or_offsets_is_dropped_if_its_close_comes_with_it_or_just_behind() {
+    let groups = Bytes::from_static(&[0, 42, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0]);
+    let offsets = Bytes::from_static(&[0, 47, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0]);
+    for deletion in [groups, offsets] {
+        assert!(taken(closed(std::slice::from_ref(&deletion)), true).is_empty());
+        for has_hung_up in [false, true] {
+            let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+            scheduler.open(Moment::START, id, user("ann"), Pipe::default());
+            scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.frames.push_back(deletion.clone()));
+            assert_eq!(go_in(&mut scheduler, 5000), 0);
+            scheduler.update(Moment::START + ms(5100), id, |pipe| pipe.has_hung_up = has_hung_up);
+            assert_eq!(go_in(&mut scheduler, 5200), usize::from(!has_hung_up));
+        }
+    }
+}
