@@ -742,7 +742,7 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 
 `fetch::a_quiet_compacted_partition_never_ends_in_an_emptied_batch` was expected to fail. It demanded that no client ever get only a batch without records, but that batch is what brings most clients to the end.
 [The bug](bug-empty-last-batch.md) was that kafka-go got it. `fetch::kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_end` makes the same demand for kafka-go's fetch, and the opposite one for others.
-So it is **narrower.** Nobody else has checked that.
+So it is **narrower.** An independent check read it, and found that justified.
 
 ## Cases that were changed after they were written
 
@@ -759,7 +759,10 @@ So it is **narrower.** Nobody else has checked that.
 |---|---|---|
 | The storm's census | It asked one broker after another, so on a busy machine it [compared answers from before and after a refill](bug-census-disagrees.md). It now asks all at once. | As strict, says a second reader, who did not run it. The questions, the 15 s and the check are the same, and a difference that lasts still fails. More rounds fit into the 15 s, so one that comes and goes has more chances to pass. |
 | `overdue_writes_time_out` | It was made to excuse a fenced replica also if the run had cut its leader off. | Wider than needed, says a second reader, and **taken back.** Metadata listed that replica as in sync, and [the broker's answer now agrees with that](bug-overdue-write-blames-replicas.md). |
-| `open_bugs::starved_failover_is_late` | It is expected to fail, and demanded a mean of 6 s over eight runs. The mean lies so near 6 s that it passed with two of five deals of the dice. It now demands 6 s of every run, as the promise does. | The demand is stricter. Nobody else has checked that. |
+| `open_bugs::starved_failover_is_late` | It is expected to fail, and demanded a mean of 6 s over eight runs. The mean lies so near 6 s that it passed with two of five deals of the dice. It now demands 6 s of every run, as the promise does. | It matches the promise, says an independent check, though as an expected failure it is now easier to satisfy. |
+| Two cases whose set-up did not get through on a starved machine | Only the set-up has changed. | As strict, says an independent check. |
+| The code of a loading coordinator's heartbeat, the checksums of `format.rs`, and one error in `access.txt` | They follow the fixes that changed those. | Equally exact, says the same check. |
+| `two-of-three-return-in-vain` | It is expected to fail, and is now marked `luck`, since it holds if a slow controller fences two brokers in one decision. | **Weaker,** says the same check: CI accepts either verdict, and no other test shows that bug. |
 
 ## Turns on a starved machine
 
@@ -767,8 +770,8 @@ So it is **narrower.** Nobody else has checked that.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Not yet checked by anybody else. |
-| The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | Not yet checked by anybody else. |
+| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Acceptable, says an independent check, by reading: no test is changed, and none can hang. But crowding is how [a late failover](bug-starved-failover-is-late.md) was found, so that cover is lost on a starved machine. |
+| The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | As strict, says the same check. |
 
 ## What we learnt
 
