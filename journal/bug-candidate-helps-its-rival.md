@@ -12,4 +12,4 @@
 
 **The cost.** A candidate that cannot win holds up a rival that needs its vote for the rest of that time, which is up to 3.6 s among starved voters.
 
-**What this does not change.** Such voters can still split a vote. With `RESHUFFLE` from 0 to 23, the script found no controller within 15 s for 10 and 16, as it did before the fix.
+**What this does not change.** Such voters can still split a vote. With `RESHUFFLE` from 0 to 23, the script found no controller within 15 s for 10 and 16, as it did before the fix. [That had a cause of its own.](bug-rivals-both-make-way.md)

@@ -139,11 +139,14 @@ We starved the suites with a quota of processor time, with 32 tests at once on 3
 | Suite | Turns | Cores' time | Stolen | Stories at once | Seconds | Failed |
 |---|---|--:|--:|--:|--:|---|
 | 131 fault tests | No | 2 | Up to 59% | 32 | Ended after 400 | **17 of the first 72** |
+| 131 fault tests | Yes | 2 | 11 to 75% | 3.7, and at most 10 | 1,104 | None |
+| 47 of them, with the stolen time hidden, so that only the probe decided | Yes | 2 | 20% | 3.4, and at most 8 | 378 | None |
 | 131 fault tests | No | 6 | 9% | 26 | 159 | None |
 | 131 fault tests | Yes | 6 | 7 to 35% | 2.3, and at most 6 | 1,084 | None |
 | 118 on processes | Yes | 4 | Not kept | | 330 | None |
 
 A quota is gentler than a starved host, since it stops all cores together and spares the routers. That is probably why it took one of two cores to make the old suite fail.
+**None of these runs was on a well machine.** Their stories took 2,600 s in all, so there we expect about 20 at once, and all to have begun in a little over two minutes.
 
 **What this cannot do.** A story that has begun is not protected, so a host that suddenly starves a full suite can still fail it, and so can one that cannot carry even two or three stories.
 
@@ -187,7 +190,7 @@ They are now boxed, and it takes 105 MB. That costs one more pointer to follow f
   They also fail if all three brokers are starved so that the victim does not stand out.
 - **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and [longer where control threads wait for a core](bug-starved-failover-is-late.md).
 - **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved.
-- **`voters_that_answer_in_bursts_elect…`** gives one verdict at each commit, but [failed with 2 of 24 other dice](bug-candidate-helps-its-rival.md). Any change to the brokers may deal it such dice.
+- **`voters_that_answer_in_bursts_elect…`** gives one verdict at each commit, and failed with 2 of 24 other dice [before a fix](bug-rivals-both-make-way.md). The slowest of 600 like stories now takes 14.1 s of the 15, so rare dice can probably still fail it.
 - **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 

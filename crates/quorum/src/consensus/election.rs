@@ -280,7 +280,10 @@ impl Consensus {
             return;
         }
         let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
-        let are_we_better = self.is_willing(now) && merit > (log_end, trusted, Reverse(from));
+        let has_more_merit = merit > (log_end, trusted, Reverse(from));
+        let are_we_better = self.is_willing(now) && has_more_merit;
+        // Having asked, we stand, even if we would no longer begin to. The rival makes way for us, so we must not for it.
+        let is_rival_making_way = has_more_merit && self.raft.state == StateRole::PreCandidate;
         if self.election.is_hurried(now) && term > self.raft.term {
             if are_we_better {
                 self.election.stand_at = now;
@@ -296,6 +299,7 @@ impl Consensus {
             self.make_way(now, MAKE_WAY);
         } else if term > self.raft.term
             && !are_we_better
+            && !is_rival_making_way
             && !mem::replace(&mut self.election.has_made_way, true)
         {
             // Voters that take longer to answer than their turns to stand are apart would all pass their trials.

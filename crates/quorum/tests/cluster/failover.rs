@@ -137,3 +137,24 @@ fn slow_disks_and_links_delay_an_election_but_do_not_prevent_it() {
         world.until(ms(15_000), has_successor(old));
     }
 }
+
+/// A starved voter often steps aside just after it has asked for votes.
+#[test]
+fn two_voters_whose_trials_cross_do_not_both_make_way() {
+    for seed in 0..20 {
+        let mut world = World::formed(seed, 3, 3);
+        let old = world.leader().unwrap();
+        let [better, worse] = Vec::from_iter((0..3).filter(|&n| n != old))[..] else { unreachable!() };
+        world.run(ms(100));
+        world.cut_power(old);
+        world.held.extend([((better, worse), Vec::new()), ((worse, better), Vec::new())]);
+        world.run(ms(1500));
+
+        world.with(better, |process, _| process.quorum.step_aside(true));
+        world.release(worse, better);
+        world.run(ms(2));
+        world.with(better, |process, _| process.quorum.step_aside(false));
+        world.release(better, worse);
+        world.until(ms(100), has_successor(old));
+    }
+}
