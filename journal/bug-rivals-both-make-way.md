@@ -12,7 +12,7 @@ Each then made way for the other, for about 3 s. A voter makes way only once in 
 **The fix.** Unless it is in a hurry, a voter whose own trial is under way does not make way for a worse rival (`consider_trial` in `quorum/src/consensus/election.rs`). It still grants that rival's trial.
 
 **The test.** `failover::two_voters_whose_trials_cross_do_not_both_make_way`, among the quorum's tests, was seen to fail without the fix. In a story like the script's, 3 of 160 seeds took over 15 s before, and none of 600 afterwards.
-The median fell from 7.1 to 6.1 s.
+The median fell from 7.1 to 6.1 s. The script itself now passes with `RESHUFFLE` from 0 to 23.
 
 **The cost.** A voter that steps aside just after it has asked is a little likelier to win, and must then hand the office on.
 
