@@ -14,7 +14,7 @@ So the keys vanished at the next change of leader, and from every disk once the 
 **The fix** (`replication/src/follower.rs`). Such a log starts over, and copies the leader's. It is first set aside whole, since nobody has read the leader's. That happens in two cases.
 
 - It must cut committed records that the leader is known to lack, and a pass has covered some of those or it was copied with gaps. That covers overrides, take-overs and elections that old disks have won.
-- It was copied with gaps, is out of sync or has no stamp, and a leader has been forced since. Half a copy need not be cut at all, although the records that made its gaps are lost.
+- It was copied with gaps, is out of sync or blank, and a leader has been forced since. Half a copy need not be cut at all, although the records that made its gaps are lost.
 
 **The tests.** `cleanup::a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced` and `half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut` were seen to fail without the fix. The case is `cut-copy-keeps-its-holes`.
 

@@ -309,8 +309,9 @@ fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
 
 /// Whether the log was copied from a compacted one, and may end before the records that replaced what it lacks.
 fn may_be_half_a_copy(cx: &Context, id: PartitionId) -> bool {
-    let is_in_sync = || cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
-    cx.log(id).was_sent_gaps() && (cx.log(id).stamp().is_none() || !is_in_sync())
+    let ours = cx.image.partition(id).and_then(|partition| partition.replica(cx.me.id));
+    let is_whole = ours.is_some_and(|it| it.is_in_sync() && it.missing_disk.is_none());
+    cx.log(id).was_sent_gaps() && (cx.log(id).stamp().is_none() || !is_whole)
 }
 
 /// For a compacted log that may lack records which the leader has, because the ones that replaced them are lost. Returns

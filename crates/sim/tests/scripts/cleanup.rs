@@ -138,7 +138,8 @@ fn but_not_before_its_leader_has_been_read() {
 #[test]
 fn a_copy_whose_lost_end_has_replaced_nothing_is_only_cut() {
     apart(async |sim| {
-        let partition = sim.create_partition_with("t", &[A, B], &[("cleanup.policy", "compact")]).await;
+        let config = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
+        let partition = sim.create_partition_with("t", &[A, B], &config).await;
         sim.waive("t");
         let mut producer = sim.producer(&partition).await;
         while producer.write().await < 99 {}
