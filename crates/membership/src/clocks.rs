@@ -175,7 +175,8 @@ impl Clocks {
         mark!("membership: no majority of clocks agrees", if has_lasted);
         let state = match self.panel.len() {
             1 => ClockState::Right,
-            _ if has_lasted => ClockState::Disputed,
+            // Only the record carries the doubt about a leap over a restart, so that stays until a date is agreed.
+            _ if has_lasted && !matches!(recorded, ClockState::Leapt { .. }) => ClockState::Disputed,
             _ => recorded,
         };
         Comparison { date: self.guess(now, &readings), state, renewal_ms: None }
@@ -291,6 +292,7 @@ fn leapt(ahead_ms: i64, recorded: ClockState) -> ClockState {
 #[cfg(test)]
 mod tests {
     use shoal_base::{Incarnation, Timekeeper};
+    use shoal_metadata::{Delta, Endpoint, Record, Registration};
 
     use super::*;
 
@@ -362,6 +364,38 @@ mod tests {
         keeper.set_date(clocks.compare(now, None).date);
         assert_eq!(keeper.timestamp(now), TRUE_MS + 700);
         assert_eq!(keeper.time(now).unix_ms, TRUE_MS, "things age by the earliest that it may be");
+    }
+
+    #[test]
+    fn a_dispute_does_not_take_a_leap_off_the_record() {
+        let registration = Registration {
+            id: sender(0).id,
+            incarnation: sender(0).incarnation,
+            rack: String::new(),
+            client_endpoint: Endpoint { host: "host".into(), port: 9092 },
+            peer_address: sender(0).address,
+            disk: None,
+            floating_ip: None,
+        };
+        let mut image = Image::default();
+        image.apply(Record::BrokerRegistered(registration.into()), &mut Delta::default());
+        let leapt = ClockState::Leapt { ahead_ms: 4_000_000 };
+        for (recorded, expected) in [(ClockState::Right, ClockState::Disputed), (leapt, leapt)] {
+            image.apply(Record::ClockCompared(sender(0).id, recorded), &mut Delta::default());
+            let at = |second: u64| Now {
+                at: Moment::START + ms(1000 * second),
+                unix_ms: TRUE_MS + 1000 * second as i64,
+            };
+            let mut clocks = Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), at(0)) };
+            let mut state = recorded;
+            for now in (0..60).map(at) {
+                for id in 1..3 {
+                    clocks.handle_answer(now, sender(id).id, now.at, now.unix_ms + 10_000 * id as i64);
+                }
+                state = clocks.compare(now, image.broker(sender(0).id)).state;
+            }
+            assert_eq!(state, expected);
+        }
     }
 
     #[test]
