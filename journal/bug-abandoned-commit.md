@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A commit of offsets that the network delivers after its client has given it up can still undo a later one, if the connection's close comes over 500 ms behind it, or never. It can also do so if the connection reaches the broker as late as the commit, from a client that commits without waiting for any answer first. And it may raise an offset that its client has since rewound, if that is no member of its group and rewound to no less than its last commit over a connection that was open before that, or if the partition had no commit yet, or if the coordinator has read its log again since. No record is lost, but a consumer that starts just then reads some again, or skips what it was to read again. `late_commits::nor_if_the_rewind_came_over_a_connection_that_was_open_before` is expected to fail.
+**What is left:** A commit of offsets that the network delivers after its client has given it up can still undo a later one, if the connection's close comes over 500 ms behind it, or never. It can also do so if the connection reaches the broker as late as the commit, from a client that commits without waiting for any answer first. And it may raise an offset that its client has since rewound, if that is no member of its group and rewound to no less than its last commit over a connection that was open before that, or if the partition had no commit just then, or if another client has committed since, or if the coordinator has read its log again since. No record is lost, but a consumer that starts just then reads some again, or skips what it was to read again. `late_commits::nor_if_the_rewind_came_over_a_connection_that_was_open_before` is expected to fail.
 
 **Found by:** the storm. An independent check of the first fix found what that left.
 
@@ -23,6 +23,7 @@ Nor did it see a close while a socket thread had the socket. A commit now waits 
 - One that changes it at all, if its client has opened a connection since an earlier commit and committed over that. This ends once the older connection has waited, so a pool that grows pays once.
   The rule came later, and `an_outsiders_late_commit_undoes_no_rewind_that_stays_above_the_last_commit` was expected to fail until then.
   An independent check found that it missed a tool whose reset followed somebody else's commit. The case `late-reset-after-anothers-commit` failed in 3 runs of 3 until that was mended.
+  Another check then showed that anybody else's commit, or a deletion of the offset, ends the doubt. No repair of that was tried.
 - A new coordinator does not know who committed, or where. It doubts a lower offset over any connection from before its election. If it has been the coordinator before, it doubts any change, over a connection of that time, to an offset that has been committed since.
 
 A doubted commit waits for 500 ms. It is dropped if its client hangs up meanwhile, as one does that has given up, and is otherwise carried out.
