@@ -25,15 +25,17 @@ const WAIT_FOR_CLOSE: Duration = Duration::from_millis(200);
 pub struct Presence {
     /// When it was last answered, or else opened.
     answered_at: Moment,
-    /// Its client's socket was still open after this.
+    /// Its client's socket was still open after this, or at most half a round trip before.
     proven_at: Moment,
+    /// An acknowledgement was missing at the last look, so the next is news.
+    awaits_proof: bool,
     /// A close that was sent during the last long silence has come by then.
     close_due: Moment,
 }
 
 impl Presence {
     pub fn new(now: Moment) -> Self {
-        Self { answered_at: now, proven_at: now, close_due: now }
+        Self { answered_at: now, proven_at: now, awaits_proof: false, close_due: now }
     }
 
     pub fn note_request(&mut self, now: Moment) {
@@ -43,15 +45,16 @@ impl Presence {
     }
 
     pub fn note_answer(&mut self, now: Moment) {
-        self.answered_at = now;
+        (self.answered_at, self.awaits_proof) = (now, false);
     }
 
     pub fn is_in_doubt(&mut self, now: Moment, socket: &impl Socket) -> bool {
         if now - self.proven_at >= PROOF_LASTS {
-            if !socket.is_acknowledged() {
+            let was_awaited = std::mem::replace(&mut self.awaits_proof, !socket.is_acknowledged());
+            if self.awaits_proof {
                 return true;
             }
-            self.proven_at = self.answered_at;
+            self.proven_at = if was_awaited { now } else { self.answered_at };
         }
         now < self.close_due
     }

@@ -138,3 +138,17 @@ fn a_deletion_of_groups_or_offsets_is_dropped_if_its_close_comes_with_it_or_just
         }
     }
 }
+
+#[test]
+fn a_far_client_does_not_wait_a_round_trip_for_each_change() {
+    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
+    scheduler.open(Moment::START, id, user("ann"), pipe);
+    assert_eq!(go_in(&mut scheduler, 0), 1);
+    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
+    assert_eq!(go_in(&mut scheduler, 600), 0);
+    scheduler.update(Moment::START + ms(1200), id, |pipe| pipe.is_deaf = false);
+    assert_eq!(go_in(&mut scheduler, 1200), 1);
+    scheduler.handle_reply(Moment::START + ms(1210), id, |pipe| pipe.is_deaf = true);
+    assert_eq!(go_in(&mut scheduler, 1210), 1);
+}

@@ -1,0 +1,15 @@
+# far-admin-row-times-out
+
+**Status:** fixed. **Kind:** C.
+
+**Found by:** an independent check of the fix of [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md), which brought it.
+
+**How it showed.** Over a round trip of 450 ms or more, about half of 200 changes that one librdkafka client sent together timed out. Before that fix they took 6 s.
+
+**The cause.** A proof that the client is still there lasted for 500 ms from the answer that it acknowledged. Over such a link it had run out when it came, so each change waited for a round trip.
+
+**The fix.** An acknowledgement that was waited for counts from when it comes (`node/src/scheduler/presence.rs`).
+
+**The test.** `hang_ups::a_far_client_does_not_wait_a_round_trip_for_each_change` was seen to fail without the fix.
+
+**The cost.** Such a row still waits for one round trip after each 500 ms of work. If a wait reaches a second, that change counts as held, and may have to be sent again.
