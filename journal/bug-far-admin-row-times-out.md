@@ -10,6 +10,6 @@
 
 **The fix.** An acknowledgement that was waited for counts from when it comes (`node/src/scheduler/presence.rs`).
 
-**The test.** `hang_ups::a_far_client_does_not_wait_a_round_trip_for_each_change` was seen to fail without the fix.
+**The test.** `hang_ups::a_far_client_does_not_wait_a_round_trip_for_each_change` was seen to fail without the fix. The check's own script, which is not kept, held once at 600 ms.
 
 **The cost.** Such a row still waits for one round trip after each 500 ms of work. If a wait reaches a second, that change counts as held, and may have to be sent again.
