@@ -16,6 +16,7 @@
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::mem;
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub struct Reports {
     heard: FxHashMap<PartitionId, SmallVec<[Heard; 3]>>,
     /// Reported on since the last elections. Reports are repeated, so a wait needs no timer.
     stirred: Vec<PartitionId>,
+    /// It is drawn once. With a draw for each partition, some among thousands would repeat the lost history's.
+    skipped_epochs: OnceCell<i32>,
 }
 
 struct Heard {
@@ -157,7 +160,8 @@ impl Reports {
         let ahead = newest.filter(|&stamp| stamp >= before.epoch);
         mark!("controller: logs are ahead of the metadata", if ahead.is_some());
         let earliest = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
-        after.epoch = LeaderEpoch(earliest.0.saturating_add(rng.random_range(0..MOST_SKIPPED)));
+        let skipped = *self.skipped_epochs.get_or_init(|| rng.random_range(0..MOST_SKIPPED));
+        after.epoch = LeaderEpoch(earliest.0.saturating_add(skipped));
         let epoch = after.epoch;
         leadership::settle(draft, id.topic, &mut after);
         draft.change(id, before, after);

@@ -95,7 +95,10 @@ fn group(
             let position = id.and_then(|id| committed.get(&id));
             let repeated = id.is_some_and(|id| !told.insert(id));
             (!repeated).then(|| {
-                partition(position).with_partition_index(index).with_error_code(partition_code(code, hidden))
+                let epoch = id.and_then(|id| image.partition(id)).map_or(-1, |partition| partition.epoch.0);
+                partition(position, epoch)
+                    .with_partition_index(index)
+                    .with_error_code(partition_code(code, hidden))
             })
         });
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
@@ -103,12 +106,14 @@ fn group(
     response.with_topics(topics.collect())
 }
 
-fn partition(position: Option<&Position>) -> OffsetFetchResponsePartitions {
+/// An epoch beyond the partition's is of a deleted topic, or of a lost history. A consumer that was told of it would take
+/// all metadata for stale, and read nothing.
+fn partition(position: Option<&Position>, newest_epoch: i32) -> OffsetFetchResponsePartitions {
     let none = Position { offset: -1, leader_epoch: -1, note: String::new() };
     let Position { offset, leader_epoch, note } = position.cloned().unwrap_or(none);
     OffsetFetchResponsePartitions::default()
         .with_committed_offset(offset)
-        .with_committed_leader_epoch(leader_epoch)
+        .with_committed_leader_epoch(if leader_epoch > newest_epoch { -1 } else { leader_epoch })
         .with_metadata(Some(note.into()))
 }
 

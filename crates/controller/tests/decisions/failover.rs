@@ -364,6 +364,20 @@ fn the_same_election_among_restarted_replicas_begins_another_epoch_each_time() {
 }
 
 #[test]
+fn one_controller_always_skips_as_many_epochs() {
+    let mut world = world();
+    let step = |_| {
+        let stamp = world.p().epoch.0;
+        world.restart([1, 2, 3]);
+        let before = world.p().epoch.0;
+        [1, 2, 3].into_iter().for_each(|broker| world.report(broker, stamp, 5));
+        assert!(world.p().leader.is_some());
+        world.p().epoch.0 - before
+    };
+    assert_eq!(BTreeSet::from_iter((0..5).map(step)).len(), 1);
+}
+
+#[test]
 fn a_damaged_log_does_not_yield_to_a_blank_one() {
     let mut world = world();
     world.fence([3]);

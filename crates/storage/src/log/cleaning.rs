@@ -36,7 +36,7 @@ pub(super) struct Cleaning {
     pub purge_before: Offset,
     /// See [`Log::purged`].
     pub purged: Offset,
-    /// Where the last gap ends that compaction had left in what this log was sent.
+    /// Where the last gap ends that compaction had left in what this log was sent, between two batches or within one.
     pub gaps_before: Offset,
 }
 

@@ -317,6 +317,9 @@ impl Log {
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         state.producers.note(header, state.committed, state.cleaning.gaps_before);
+        if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
+            state.cleaning.gaps_before = header.end_offset();
+        }
         self.tail.push(batch);
     }
 

@@ -278,6 +278,15 @@ fn a_gap_between_two_epochs_may_have_been_the_earlier_ones() {
     assert_eq!(ends, [40, 100, 100, 101]);
 }
 
+#[test]
+fn a_batch_that_compaction_has_thinned_counts_as_a_gap() {
+    let mut rig = Rig::new(keep_all());
+    rig.store.append(rig.now, P, NewBatch::wrap(&[0; 10], 1, 0, None).place(0, LeaderEpoch(1)));
+    assert!(!rig.log().was_sent_gaps());
+    rig.store.append(rig.now, P, NewBatch::empty().place(1, LeaderEpoch(1)));
+    assert!(rig.log().was_sent_gaps());
+}
+
 /// One log compacts and purges, while its twin cannot, being damaged in the batch that has the tombstone.
 #[test]
 fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {

@@ -45,6 +45,18 @@ fn every_version_reads_what_every_version_wrote() {
 }
 
 #[test]
+fn an_epoch_that_the_partition_has_not_reached_is_not_handed_on() {
+    let mut cluster = cluster(1);
+    for (committed, told) in [(0, 0), (500, -1)] {
+        let mut request = commit(&[(0, 5)]);
+        request.topics[0].partitions[0].committed_leader_epoch = committed;
+        cluster.ask(0, 9, &request);
+        let partition = &cluster.ask(0, 7, &fetch_all()).topics[0].partitions[0];
+        assert_eq!((partition.committed_offset, partition.committed_leader_epoch), (5, told));
+    }
+}
+
+#[test]
 fn a_bad_partition_does_not_spoil_the_rest_of_a_commit() {
     let mut cluster = cluster(2);
     let mut request = commit(&[(0, 5), (1, 6), (2, 7)]);
