@@ -24,4 +24,7 @@ So the keys vanished at the next change of leader, and from every disk once the 
 eight bad bytes, or if the log filled over half of its followers' disks. Such copies are now only cut (`cleanup::a_copy_whose_lost_end_has_replaced_nothing_is_only_cut`, and the cases `start-over-drops-the-sound-copies` and `start-over-needs-half-the-disk`).
 Both stalls remain for a copy that may have holes. We keep the fix, since they destroy nothing and the old bug did so in silence. The cure would be for the leader to read its log through first and say so, after which no file is needed. That was not built.
 
-**Holes that are not noticed,** by reading. Half a copy is not recognised if no leader was forced, as when two old disks win an election. Nor is a restarted copy whose source had thinned its batches without removing any, or a log that a mend has made count as less compacted than it is.
+**The second form did not go far enough.** An independent check of it showed the first loss again, in a copy that had been rebuilt from batches which compaction had thinned but not removed. Such a batch now counts as a gap.
+`compaction::a_batch_that_compaction_has_thinned_counts_as_a_gap` and the case `rebuilt-copy-keeps-its-holes` fail without that.
+
+**Holes that are not noticed,** by reading. Half a copy is not recognised if no leader was forced, as when two old disks win an election. Nor is a log that a mend has made count as less compacted than it is.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Two that are not mended look like faults of the checks. In a third, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Three that are not mended look like faults of the checks. In a fourth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
 **Found by:** the simulator's fresh seeds.
 
@@ -44,5 +44,7 @@ keep them apart. We have not changed the check, and have kept the story as a scr
 **An excuse ended a moment before the election** (110000703 at `d6bdc8e`, not mended). Both followers of a new partition restarted before they had reached its first epoch, so their reports were blank, and the election rightly
 waited for the third replica. That one returned after 18 s and led for 14 ms, which stamped their logs, but fell between two looks of the check. The check then found two witnesses, and counted from the start of the wait.
 We have not changed it.
+
+**Both copies were restored** (7311999 at `4cce615`, not mended). Both disks of a partition with two copies were put back, and it then had no leader. By its trace, that is the documented wait for `shoal force-leader`, which the run gave to other partitions only. We have not shown that.
 
 **A take-over was declined** (95002924, in a working tree that is gone). The seed passes at `d6bdc8e`, so we could not trace it. The refusal is by design, and names the term with which to try again.

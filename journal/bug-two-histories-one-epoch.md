@@ -1,6 +1,8 @@
 # two-histories-one-epoch
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** If most brokers are put back to a backup and one that was not returns later, the two histories still have the same leader epochs about once in a thousand restores, and more often if leaders changed often since the backup. Copies that count as in sync then differ, and records written after the restore can turn into others. Wipe the whole disk of a broker that was not put back, once you have copied what you need of it. `failover::and_never_the_same_one_twice` is expected to fail.
 
 **Found by:** an independent check of the operator's tools, at `4cce615`.
 
@@ -14,6 +16,12 @@ records at the same offsets, and which were served depended on the leader. The s
 **The tests.** `failover::the_same_election_among_restarted_replicas_begins_another_epoch_each_time` was seen to fail without the fix. The case is `two-histories-one-epoch`. The controller's tests used to demand a step of
 exactly one, or 10,000 if forced. For these elections alone they now allow the skip.
 
-**The cost.** Leader epochs leap after a blackout. A partition has room for four million such elections.
+**The first form drew for each partition.** An independent check of the fix restored 3,000 partitions three times, and 1, 1 and 3 of them lost records as before. A controller now draws once for all its elections, so that most restores are clean.
+`failover::one_controller_always_skips_as_many_epochs` and the case `two-histories-among-many` fail without that.
+
+**The cost.** Leader epochs leap after a blackout. A partition has room for four million such elections. After a restore they are lower than before about half the time, which [strands running Java consumers](bug-restore-strands-consumers.md).
+We keep the fix, since that loses nothing. The fixed leaps of `force-leader` and of a take-over now cover only about 20 and 200 such elections that the metadata has forgotten, by arithmetic.
+
+**What could still be tried.** A skip that grows with the date would always put the later history higher. But the leaps would have to do so too, and one wrong clock could use a partition's epochs up. It was not built.
 
 **Limits.** It is a matter of chance, as with terms: by arithmetic the two histories still begin alike once in a thousand times, and meet more often if each has many epochs. A take-over's own leap is fixed, so one that is made twice from one backup is told apart only where an election follows.

@@ -63,7 +63,8 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `0cdb847` | The same, at a load of over 125 | **Failed:** `load::a_broker_that_leads_all…`, whose busy broker was found to lag when its peers waited 513 ms for it. Nothing was changed. |
 | `5be5a9b` | Beside two storms, two audits, a squall, cases and 8 threads of seeds | Passed, in 1,092 s |
 | `4b8d4a2` | Nothing else ran, but the machine's host was short of CPU | **Failed:** 24 fault tests, nearly all begun in the same minute, with turns of the control threads of up to 4 s. The build took twice as long as usual, and soon afterwards the host was seen to take 28% of the processors' time. Every other test passed, and the seeds and the expected failures were not reached. |
-| `4b8d4a2`, the fault tests alone | The same, and the host took 84% of that time | **Failed** widely, and was ended after 470 s. So the fault tests have not passed on this commit, whose brokers differ from those of `5be5a9b` by two small repairs. |
+| `4b8d4a2`, the fault tests alone | The same, and the host took 84% of that time | **Failed** widely, and was ended after 470 s. |
+| `c03b879` | CI's own run, on the same starved host | **Failed:** 30 fault tests. Tests now [wait for room](#a-test-begins-when-there-is-room). |
 
 So the suite has passed beside other work, but not yet five times out of five. More runs were made while fixes were being merged, most of them in a kept checkout:
 

@@ -350,17 +350,27 @@ fn a_single_copy_vouches_for_itself_in_a_new_epoch() {
 }
 
 /// As controllers do whose disks were restored from one backup.
+fn epoch_after_a_blackout(seed: u64) -> LeaderEpoch {
+    let mut world = world();
+    world.controller = Controller::new(BrokerId(0), seed, world.now, world.age);
+    world.restart([1, 2, 3]);
+    [1, 2, 3].into_iter().for_each(|broker| world.report(broker, 0, 5));
+    assert!(world.p().leader.is_some());
+    world.p().epoch
+}
+
 #[test]
 fn the_same_election_among_restarted_replicas_begins_another_epoch_each_time() {
-    let epoch = |seed| {
-        let mut world = world();
-        world.controller = Controller::new(BrokerId(0), seed, world.now, world.age);
-        world.restart([1, 2, 3]);
-        [1, 2, 3].into_iter().for_each(|broker| world.report(broker, 0, 5));
-        assert!(world.p().leader.is_some());
-        world.p().epoch
-    };
-    assert!(BTreeSet::from_iter((0..20).map(epoch)).len() > 15);
+    assert!(BTreeSet::from_iter((0..20).map(epoch_after_a_blackout)).len() > 15);
+}
+
+#[test]
+#[should_panic(expected = "two histories begin alike")]
+fn and_never_the_same_one_twice() {
+    assert!(
+        BTreeSet::from_iter((0..1001).map(epoch_after_a_blackout)).len() == 1001,
+        "two histories begin alike"
+    );
 }
 
 #[test]
