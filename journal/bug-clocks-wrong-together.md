@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If most voters' clocks are far ahead from a cluster's first start, or its first start at this version, records with right timestamps are deleted after `retention.grace.ms`. Later, clocks that step together by up to about an hour are believed, and so is a drift of 1%. Check the clocks before founding a cluster. `open_bugs::clocks_wrong_together` is expected to fail.
+**What is left:** If most voters' clocks are far ahead from a cluster's first start, or its first start at this version, records with right timestamps are deleted after `retention.grace.ms`. Later, clocks that step together by up to about an hour are believed, and so is a drift of 1%. So is a step of up to 70 minutes if a broker restarts before the clocks agree on it, as the case `leap-into-a-dispute` shows. Check the clocks before founding a cluster. `open_bugs::clocks_wrong_together` is expected to fail.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

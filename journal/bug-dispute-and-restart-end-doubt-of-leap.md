@@ -12,4 +12,6 @@
 
 **The tests.** `clocks::tests::a_dispute_does_not_take_a_leap_off_the_record`, and the case of this name. Both fail without the fix.
 
+**What it does not cover.** A leap after which the clocks disagree at once is never put on record, as an independent check of this fix showed. That is listed as left of [clocks-wrong-together](bug-clocks-wrong-together.md). To treat every dispute as a leap would cast doubt on right clocks after quick restarts.
+
 **The cost.** During such a dispute `shoal status` goes on speaking of the leap.

@@ -8,7 +8,7 @@
 
 **The cause.** A proof that the client is still there lasted for 500 ms from the answer that it acknowledged. Over such a link it had run out when it came, so each change waited for a round trip.
 
-**The fix.** An acknowledgement that was waited for counts from when it comes (`node/src/scheduler/presence.rs`).
+**The fix.** An acknowledgement that was waited for counts from the last look that found it missing (`node/src/scheduler/presence.rs`). At first it counted from when it was seen, which [brought a loss](bug-stale-proof-after-a-freeze.md).
 
 **The test.** `hang_ups::a_far_client_does_not_wait_a_round_trip_for_each_change` was seen to fail without the fix. The check's own script, which is not kept, held once at 600 ms.
 

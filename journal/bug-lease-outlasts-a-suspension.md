@@ -28,7 +28,7 @@ No real machine was suspended.
 - While an in-sync follower is down or out of reach, each such fetch waits for two looks of replication's timer, which are 25 ms apart, and for the controller. A broker then asks the controller up to 40 times a second.
 - Reads stop at once, and not after 500 ms, when such a follower and the controller are both out of reach.
 
-An independent check of the fix measured this with librdkafka, on a busy machine. The yardstick was not run.
+An independent check of the fix measured this with librdkafka, on a busy machine. [The yardstick](cost-of-the-fixes.md#after-the-lease-lost-its-term) shows no difference in a cluster that is well.
 
 | | Before | With the fix |
 |---|--:|--:|

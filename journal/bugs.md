@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (260)
+## Fixed (261)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md),
@@ -26,12 +26,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [recreated-topic](bug-recreated-topic.md), [refused-bytes-expire-records](bug-refused-bytes-expire-records.md),
   [restart-ends-doubt-of-leap-forward](bug-restart-ends-doubt-of-leap-forward.md), [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md),
   [short-disk-forgets-it](bug-short-disk-forgets-it.md), [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md),
-  [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-retention](bug-stale-retention.md),
-  [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](bug-successor-forgets-the-blackout.md),
-  [survivor-is-not-asked](bug-survivor-is-not-asked.md), [timestamps-stand-still](bug-timestamps-stand-still.md),
-  [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
-  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md),
-  [zeroed-journal](bug-zeroed-journal.md).
+  [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-proof-after-a-freeze](bug-stale-proof-after-a-freeze.md),
+  [stale-retention](bug-stale-retention.md), [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md),
+  [successor-forgets-the-blackout](bug-successor-forgets-the-blackout.md), [survivor-is-not-asked](bug-survivor-is-not-asked.md),
+  [timestamps-stand-still](bug-timestamps-stand-still.md), [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md),
+  [twin-unseats-live-broker](bug-twin-unseats-live-broker.md), [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md),
+  [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md), [zeroed-journal](bug-zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bug-bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md),
   [compact-and-delete](bug-compact-and-delete.md), [compacted-value-returns](bug-compacted-value-returns.md),
   [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),

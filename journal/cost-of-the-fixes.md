@@ -76,3 +76,16 @@ The evidence against a lagging broker is now renewed, so they were run once more
 |---|--:|--:|--:|
 | `stalls` | 26.8, 16.7, 20.2 | 2,093, 1,983, 2,044 | 104, 98, 107 |
 | `hiccups` | 20.8, 16.6, 16.5 | 80, 71, 72 | 113, 114, 121 |
+
+## After the lease lost its term
+
+Every fetch that finds records waiting now [has its leader confirmed](bug-lease-outlasts-a-suspension.md), which slows a consumer that is behind beside a far or dead follower. In a cluster that is well, three runs of each commit in turn show no difference.
+No leader moved, no write failed, and no copy left an in-sync set. The host was somewhat short of CPU, above all in the first run. `stalls` was not run.
+
+| | | `4cce615` | `4764f56` |
+|---|---|--:|--:|
+| `steady` | The writes' p99, in ms | 87, 49, 54 | 47, 45, 50 |
+| | The readers' p99, in ms | 65, 44, 49 | 46, 46, 50 |
+| | CPU a message, in µs | 99, 100, 100 | 99, 98, 95 |
+| `hiccups` | The writes' p99, in ms | 144, 72, 85 | 88, 71, 80 |
+| | The readers' p99, in ms | 110, 58, 73 | 86, 71, 79 |

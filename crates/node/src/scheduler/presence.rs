@@ -27,15 +27,15 @@ pub struct Presence {
     answered_at: Moment,
     /// Its client's socket was still open after this, or at most half a round trip before.
     proven_at: Moment,
-    /// An acknowledgement was missing at the last look, so the next is news.
-    awaits_proof: bool,
+    /// When an acknowledgement was last seen to be missing. It cannot have come before, however late we look again.
+    missed_at: Moment,
     /// A close that was sent during the last long silence has come by then.
     close_due: Moment,
 }
 
 impl Presence {
     pub fn new(now: Moment) -> Self {
-        Self { answered_at: now, proven_at: now, awaits_proof: false, close_due: now }
+        Self { answered_at: now, proven_at: now, missed_at: now, close_due: now }
     }
 
     pub fn note_request(&mut self, now: Moment) {
@@ -45,16 +45,16 @@ impl Presence {
     }
 
     pub fn note_answer(&mut self, now: Moment) {
-        (self.answered_at, self.awaits_proof) = (now, false);
+        self.answered_at = now;
     }
 
     pub fn is_in_doubt(&mut self, now: Moment, socket: &impl Socket) -> bool {
         if now - self.proven_at >= PROOF_LASTS {
-            let was_awaited = std::mem::replace(&mut self.awaits_proof, !socket.is_acknowledged());
-            if self.awaits_proof {
+            if !socket.is_acknowledged() {
+                self.missed_at = now;
                 return true;
             }
-            self.proven_at = if was_awaited { now } else { self.answered_at };
+            self.proven_at = self.answered_at.max(self.missed_at);
         }
         now < self.close_due
     }

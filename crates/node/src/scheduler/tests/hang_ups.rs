@@ -146,9 +146,23 @@ fn a_far_client_does_not_wait_a_round_trip_for_each_change() {
     scheduler.open(Moment::START, id, user("ann"), pipe);
     assert_eq!(go_in(&mut scheduler, 0), 1);
     scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
-    assert_eq!(go_in(&mut scheduler, 600), 0);
+    assert!((600..1200).step_by(50).all(|at| go_in(&mut scheduler, at) == 0));
     scheduler.update(Moment::START + ms(1200), id, |pipe| pipe.is_deaf = false);
     assert_eq!(go_in(&mut scheduler, 1200), 1);
     scheduler.handle_reply(Moment::START + ms(1210), id, |pipe| pipe.is_deaf = true);
     assert_eq!(go_in(&mut scheduler, 1210), 1);
+}
+
+#[test]
+fn an_acknowledgement_that_came_while_the_broker_was_frozen_is_not_taken_for_new() {
+    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
+    scheduler.open(Moment::START, id, user("ann"), pipe);
+    assert_eq!(go_in(&mut scheduler, 0), 1);
+    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
+    assert_eq!(go_in(&mut scheduler, 600), 0);
+    scheduler.update(Moment::START + ms(10_000), id, |pipe| pipe.is_deaf = false);
+    assert_eq!(go_in(&mut scheduler, 10_000), 1);
+    scheduler.handle_reply(Moment::START + ms(10_010), id, |pipe| pipe.is_deaf = true);
+    assert_eq!(go_in(&mut scheduler, 10_010), 0);
 }
