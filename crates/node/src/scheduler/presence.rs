@@ -4,7 +4,7 @@
 //! late, so a connection that looks open proves little. Two kinds of request may be older than they look:
 //!
 //! - One that lay behind others. It waits until the client's kernel has acknowledged their answers, which it does not do
-//!   for a socket that is closed.
+//!   for those that reach a closed socket.
 //! - One that ends a silence, and may have spent that in the network. It waits a moment, since a close would follow it
 //!   closely.
 //!
@@ -18,6 +18,8 @@ use super::Socket;
 
 /// A kernel may put off an acknowledgement for 40 ms, so a long row of requests does not wait for each.
 const PROOF_LASTS: Duration = Duration::from_millis(500);
+/// A later acknowledgement may be a repeat, which a closed socket gives too, for what it took while it was open.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const LONG_SILENCE: Duration = Duration::from_secs(1);
 /// TCP sends a lost close again once the request before it is acknowledged, which takes a round trip and those 40 ms.
 const WAIT_FOR_CLOSE: Duration = Duration::from_millis(200);
@@ -25,7 +27,7 @@ const WAIT_FOR_CLOSE: Duration = Duration::from_millis(200);
 pub struct Presence {
     /// When it was last answered, or else opened.
     answered_at: Moment,
-    /// Its client's socket was still open after this, or at most half a round trip before.
+    /// Its client's socket was still open after this, or at most [`LONGEST_ROUND_TRIP`] before.
     proven_at: Moment,
     /// When an acknowledgement was last seen to be missing. It cannot have come before, however late we look again.
     missed_at: Moment,
@@ -54,7 +56,7 @@ impl Presence {
                 self.missed_at = now;
                 return true;
             }
-            self.proven_at = self.answered_at.max(self.missed_at);
+            self.proven_at = self.missed_at.clamp(self.answered_at, self.answered_at + LONGEST_ROUND_TRIP);
         }
         now < self.close_due
     }

@@ -166,3 +166,17 @@ fn an_acknowledgement_that_came_while_the_broker_was_frozen_is_not_taken_for_new
     scheduler.handle_reply(Moment::START + ms(10_010), id, |pipe| pipe.is_deaf = true);
     assert_eq!(go_in(&mut scheduler, 10_010), 0);
 }
+
+#[test]
+fn an_acknowledgement_that_comes_very_late_may_be_a_closed_sockets_repeat() {
+    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
+    scheduler.open(Moment::START, id, user("ann"), pipe);
+    assert_eq!(go_in(&mut scheduler, 0), 1);
+    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
+    assert!((600..5000).step_by(50).all(|at| go_in(&mut scheduler, at) == 0));
+    scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.is_deaf = false);
+    assert_eq!(go_in(&mut scheduler, 5000), 1);
+    scheduler.handle_reply(Moment::START + ms(5010), id, |pipe| pipe.is_deaf = true);
+    assert_eq!(go_in(&mut scheduler, 5010), 0);
+}
