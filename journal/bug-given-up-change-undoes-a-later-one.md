@@ -3,7 +3,7 @@
 **Status:** partly fixed. **Kind:** A.
 
 **What is left:** A change of settings, rights or topics, or a deletion of a group or its offsets, that its client has given up can still undo a later one, or delete a new topic of the same name, if the connection's close is lost or late, and the broker cannot tell that the request is old.
-That takes a request that the client's own network delivers late and over 200 ms ahead of its close, one that lay unread at a frozen or throttling broker or behind another at a proxy, or one that was given up within a second. After a change has timed out, look again a minute later. The case `late-change-undoes-a-later-one` is expected to fail.
+That takes a request that the client's own network delivers late and over 200 ms ahead of its close, one that lay unread at a frozen or throttling broker or behind another at a proxy, or one that was given up within a second. A deletion of a group also gets through if its client's kernel repeats a lost acknowledgement after the close. After a change has timed out, look again a minute later. The case `late-change-undoes-a-later-one` is expected to fail.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
@@ -28,7 +28,7 @@ The second check also deleted a new topic by a request that lay behind one which
 
 **The third fix** (`node/src/scheduler/presence.rs`) looks for a sign that the client is still there, and asks for the echo only after that.
 
-- A change waits until the client's kernel has acknowledged the answers before it, unless that has been seen for an answer of the last 500 ms. A closed socket answers with a reset instead, and the change is dropped.
+- A change waits until the client's kernel has acknowledged the answers before it, unless that has been seen for an answer of the last 500 ms. A closed socket answers new data with a reset instead, and the change is dropped. It does [repeat an acknowledgement](bug-closed-socket-repeats-its-acknowledgement.md) of what it took while it was open.
 - A change that comes after a second of silence on its connection waits for 200 ms, and is dropped if the close comes, [as a doubted commit is](bug-abandoned-commit.md).
 
 Both waits count as held, so a long one is judged as above. We chose not to date a request from when its bytes were first seen. The controller would then refuse a live client whose own requests had kept it waiting for a second.

@@ -7,7 +7,7 @@ The cases `restore-strands-consumers` and `recreated-topic-strands-consumers` ar
 
 **Found by:** an independent check of the fix of [two-histories-one-epoch](bug-two-histories-one-epoch.md), at `e117f71`.
 
-**How it showed.** After a cold restore in which no record was lost, a running Java consumer read 13 of 20 partitions, with no error. After a topic was made again it read none, and nor did a new consumer of its group.
+**How it showed.** After a cold restore in which no record was lost, a running Java consumer read 13 of 20 partitions, with no error. Now that all partitions draw together, it reads all or none. After a topic was made again it read none, and nor did a new consumer of its group.
 
 **The cause** is inferred. These clients ignore metadata whose leader epoch is lower than one that they have seen. A new topic begins at epoch 0, as in Kafka, so that half is old. The fix above made it last, since epochs now leap by hundreds, and it brought the other half, since
 a restored cluster may draw a smaller leap. The stranded consumer then commits its position with the high epoch, and the next one reads that.

@@ -3,15 +3,16 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (261)
+## Fixed (262)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
-  [clocks-reset-apart](bug-clocks-reset-apart.md), [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md),
-  [cut-off-retention](bug-cut-off-retention.md), [damage-destroys-the-rest](bug-damage-destroys-the-rest.md),
-  [damage-outlives-its-record](bug-damage-outlives-its-record.md), [damaged-single-copy](bug-damaged-single-copy.md),
-  [deposed-controller-says-yes](bug-deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](bug-dispute-and-restart-end-doubt-of-leap.md),
-  [election-while-widening](bug-election-while-widening.md), [file-system-reports-corruption](bug-file-system-reports-corruption.md),
-  [force-takes-the-shorter](bug-force-takes-the-shorter.md), [given-up-change-behind-a-backlog](bug-given-up-change-behind-a-backlog.md),
+  [clocks-reset-apart](bug-clocks-reset-apart.md), [closed-socket-repeats-its-acknowledgement](bug-closed-socket-repeats-its-acknowledgement.md),
+  [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
+  [damage-destroys-the-rest](bug-damage-destroys-the-rest.md), [damage-outlives-its-record](bug-damage-outlives-its-record.md),
+  [damaged-single-copy](bug-damaged-single-copy.md), [deposed-controller-says-yes](bug-deposed-controller-says-yes.md),
+  [dispute-and-restart-end-doubt-of-leap](bug-dispute-and-restart-end-doubt-of-leap.md), [election-while-widening](bug-election-while-widening.md),
+  [file-system-reports-corruption](bug-file-system-reports-corruption.md), [force-takes-the-shorter](bug-force-takes-the-shorter.md),
+  [given-up-change-behind-a-backlog](bug-given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](bug-given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](bug-given-up-group-deletion.md),
   [healthy-from-the-past](bug-healthy-from-the-past.md), [killed-in-recovery](bug-killed-in-recovery.md),
   [last-decision-goes-unseen](bug-last-decision-goes-unseen.md), [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md),

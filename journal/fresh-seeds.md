@@ -188,3 +188,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `5be5a9b` | 121000000..121010000 | None |
 | `4cce615` | 122000000..122005000 | None |
 | Three working trees after `4cce615` | 5,400 in all | 7311999, which fails at `4cce615` too, and [looks like a fault of the check](bug-rare-seeds-stall.md#later-sweeps). One of CI's own seeds found [a stamp that was early](bug-slow-answers-stamp-early.md). |
+| `e9dfa46` | 130000000..130005000 | None |

@@ -765,7 +765,7 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `two-of-three-return-in-vain` | It is expected to fail, and is now marked `luck`, since it holds if a slow controller fences two brokers in one decision. | **Weaker,** says the same check: CI accepts either verdict, and no other test shows that bug. |
 | The controller's `check_change`, and one assertion on a single copy | They demanded a step of one epoch, and now allow [the skip](bug-two-histories-one-epoch.md) in an election among restarted replicas. | Fair, says an independent check. |
 | `a_copy_whose_lost_end_has_replaced_nothing_is_only_cut` | It is new with its fix, and was then given a compaction lag, so that no pass covers the lost end. | **Narrower,** says an independent check. |
-| `a_far_client_does_not_wait_a_round_trip_for_each_change` | It is new with its fix. Its broker now looks every 50 ms, as a real one does, since one that does not look [counts as frozen](bug-stale-proof-after-a-freeze.md). | Nobody else has checked that. |
+| `a_far_client_does_not_wait_a_round_trip_for_each_change` | It is new with its fix. Its broker now looks every 50 ms, as a real one does, since one that does not look [counts as frozen](bug-stale-proof-after-a-freeze.md). | Fair, says an independent check, by reading. |
 
 ## Turns on a starved machine
 
