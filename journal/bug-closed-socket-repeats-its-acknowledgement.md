@@ -12,6 +12,7 @@
 
 **The tests.** `hang_ups::an_acknowledgement_that_comes_very_late_may_be_a_closed_sockets_repeat`, and the case of this name. Both fail without the fix.
 
-**The cost.** Over a round trip of more than 1.5 s, each change of a row waits for one. That was not measured.
+**The cost.** [Far clients are refused more often](bug-far-admin-row-times-out.md). An independent check of this fix sent rows of 100 changes, which had all succeeded before. At a round trip of 1.1 s, 3 and 16 were refused, at 1.3 s 25 and 59, and at 1.7 s only 5 succeeded.
+We keep the fix, since a refusal loses nothing.
 
-**What it does not cover.** The deletion of the group itself is still obeyed, as it was before these fixes. That is listed as left of [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md).
+**What it does not cover.** The deletion of the group itself is still obeyed, as it was before these fixes. A repeat that comes within 1.5 s of the answer still counts, and took a new topic in 8 of 14 runs of that check, where `e117f71` lost none in 10. Both are listed as left of [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md).

@@ -1,6 +1,8 @@
 # far-admin-row-times-out
 
-**Status:** fixed. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
+
+**What is left:** Admin changes that a client sends together may be refused with REQUEST_TIMED_OUT over a round trip of 700 ms or more, and nearly all are at 1.7 s. Nothing is lost. Send them one at a time. The case `very-far-admin-row-times-out` is expected to fail.
 
 **Found by:** an independent check of the fix of [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md), which brought it.
 

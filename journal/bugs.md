@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (262)
+## Fixed (261)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [closed-socket-repeats-its-acknowledgement](bug-closed-socket-repeats-its-acknowledgement.md),
@@ -66,16 +66,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [costly-start](bug-costly-start.md), [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md),
   [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](bug-dead-member-outlives-moves.md),
   [deletion-on-full-disk-hangs](bug-deletion-on-full-disk-hangs.md), [demoted-while-moving](bug-demoted-while-moving.md),
-  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [far-admin-row-times-out](bug-far-admin-row-times-out.md), [few-files](bug-few-files.md),
-  [follow-after-grow](bug-follow-after-grow.md), [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md),
-  [full-then-retention](bug-full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](bug-heartbeat-while-loading-ends-aiokafka.md),
-  [hung-leader-elected-again](bug-hung-leader-elected-again.md), [idle-leader-stays](bug-idle-leader-stays.md),
-  [interface-made-anew](bug-interface-made-anew.md), [lone-successor-never-compacts](bug-lone-successor-never-compacts.md),
-  [lone-successor-stalls-java-consumer](bug-lone-successor-stalls-java-consumer.md), [lying-peer-panics](bug-lying-peer-panics.md),
-  [many-acls-slow-restart](bug-many-acls-slow-restart.md), [many-batches-of-one-producer](bug-many-batches-of-one-producer.md),
-  [move-to-full-disk](bug-move-to-full-disk.md), [moving-leader-stays](bug-moving-leader-stays.md),
-  [new-voter-is-not-answered](bug-new-voter-is-not-answered.md), [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md),
-  [nobody-freezes](bug-nobody-freezes.md), [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
+  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md), [follow-after-grow](bug-follow-after-grow.md),
+  [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md), [full-then-retention](bug-full-then-retention.md),
+  [heartbeat-while-loading-ends-aiokafka](bug-heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](bug-hung-leader-elected-again.md),
+  [idle-leader-stays](bug-idle-leader-stays.md), [interface-made-anew](bug-interface-made-anew.md),
+  [lone-successor-never-compacts](bug-lone-successor-never-compacts.md), [lone-successor-stalls-java-consumer](bug-lone-successor-stalls-java-consumer.md),
+  [lying-peer-panics](bug-lying-peer-panics.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
+  [many-batches-of-one-producer](bug-many-batches-of-one-producer.md), [move-to-full-disk](bug-move-to-full-disk.md),
+  [moving-leader-stays](bug-moving-leader-stays.md), [new-voter-is-not-answered](bug-new-voter-is-not-answered.md),
+  [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
+  [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md), [promise-displaces-follow](bug-promise-displaces-follow.md),
   [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md),
   [routers-address](bug-routers-address.md), [slow-consumer-starves](bug-slow-consumer-starves.md), [stale-names](bug-stale-names.md),
@@ -121,7 +121,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](bug-upgrade-never-run.md), [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md),
   [young-gap](bug-young-gap.md).
 
-## Partly fixed (35)
+## Partly fixed (36)
 
 - **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [cut-copy-keeps-its-holes](bug-cut-copy-keeps-its-holes.md),
   [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md), [metadata-goes-back](bug-metadata-goes-back.md),
@@ -130,9 +130,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [abandoned-commit](bug-abandoned-commit.md), [false-loss-alarms](bug-false-loss-alarms.md),
   [given-up-record-returns](bug-given-up-record-returns.md).
-- **Crashes and hangs:** [full-cluster-stays-full](bug-full-cluster-stays-full.md), [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md),
-  [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [restore-strands-consumers](bug-restore-strands-consumers.md),
-  [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
+- **Crashes and hangs:** [far-admin-row-times-out](bug-far-admin-row-times-out.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
+  [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md),
+  [restore-strands-consumers](bug-restore-strands-consumers.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
+  [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
 - **Security holes:** [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
   [many-users-stop-writes](bug-many-users-stop-writes.md), [nobody-locks-out](bug-nobody-locks-out.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).

@@ -66,7 +66,9 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `4b8d4a2`, the fault tests alone | The same, and the host took 84% of that time | **Failed** widely, and was ended after 470 s. |
 | `c03b879` | CI's own run, on the same starved host | **Failed:** 30 fault tests. Tests now [wait for room](#a-test-begins-when-there-is-room). |
 | `7edeb7a` | Beside builds and checks, with about 20% of the time stolen | **Failed** after 2,840 s, in seed 1617, by [a bug](bug-slow-answers-stamp-early.md) that is now fixed. Every test before the seeds had passed. |
-| `debb267` and `e9dfa46` | Beside each other, and beside five checks | Their tests on real processes passed. They had not ended when this was written, and the last commit's runs came later still. |
+| `debb267` | Beside five checks and the next run | Passed, in 1,942 s |
+| `e9dfa46` | The same | Passed, in 1,425 s |
+| `2b8067b` | | One run was ended at its start, for the next commit. Another had not ended when this was written, and the last commit's runs came later still. |
 
 So the suite has passed beside other work, but not yet five times out of five. More runs were made while fixes were being merged, most of them in a kept checkout:
 
