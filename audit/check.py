@@ -1,4 +1,4 @@
-"""Holds a run's record against each promise. Usage: check.py FOLDER"""
+"""Holds a run's record against each promise. Usage: check.py FOLDER [--short]"""
 
 import gc
 import sys
@@ -56,6 +56,15 @@ CHECKS = [
     ("run", timing.the_run_was_whole),
 ]
 NEED_FIVE_BROKERS = [timing.dead_leaders_are_replaced_within_15_s, timing.a_lone_replica_serves_reads]
+# What a short run judges: that no record or commit is lost and no answer is wrong. Any minute of faults gives these their cases.
+SHORT = [
+    records.acknowledged_writes_stay, records.acknowledged_records_are_served, flood.the_flood_stays_where_acknowledged,
+    compaction.compaction_keeps_each_keys_last_record, flood.the_flood_reads_the_same_twice, flood.the_flood_is_dense_once_and_in_order,
+    records.offsets_are_dense, records.offsets_only_grow, records.reads_stay, records.fetches_skip_nothing,
+    compaction.compaction_keeps_the_order, records.nothing_is_invented, leaders.one_leader_an_epoch, leaders.stale_leaders_refuse,
+    leaders.one_order_of_changes, leaders.created_topics_stay, leaders.views_never_go_back, records.once_and_in_order,
+    records.committed_offsets_stay, records.the_group_skips_nothing, timing.brokers_do_not_die_by_themselves,
+]
 
 
 def tally(things):
@@ -98,6 +107,8 @@ def main():
     history, verdicts = History(Path(sys.argv[1])), []
     describe(history)
     for promise, check in CHECKS:
+        if sys.argv[2:] == ["--short"] and check not in SHORT:
+            continue
         verdict, violations = judge(history, check)
         times = f" {len(violations)} times" if violations else ""
         print(f"{promise:>4}  {check.__name__.replace('_', ' '):<40}{history.cases[check.__name__]:>9} cases  {verdict}{times}")

@@ -33,6 +33,7 @@ def main():
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--flood", type=int, default=40_000)
     parser.add_argument("--large-every", type=int, default=5000)
+    parser.add_argument("--short", action="store_true", help="judge only what a run of a minute can show")
     run, for_hosts = parser.parse_known_args()
     if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
         os.execvp("unshare", [*"unshare --net --mount --pid --mount-proc --kill-child".split(), sys.executable, *sys.argv])
@@ -54,7 +55,7 @@ def main():
     for host in hosts:
         host.wait()
     shutil.rmtree(run.out / "disks")
-    sys.exit(subprocess.run([sys.executable, HERE / "check.py", run.out]).returncode)
+    sys.exit(subprocess.run([sys.executable, HERE / "check.py", run.out, *["--short"] * run.short]).returncode)
 
 
 if __name__ == "__main__":

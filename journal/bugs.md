@@ -1,7 +1,7 @@
 # The bugs
 
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
-(C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
+(C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../docs/known-issues.md).
 
 ## Fixed (261)
 

@@ -1,4 +1,4 @@
-//! Writes the index of bugs and the README's known issues from the heads of the bugs' own entries, so that
+//! Writes the index of bugs and the page of known issues from the heads of the bugs' own entries, so that
 //! the three cannot disagree.
 
 use std::fmt::Write;
@@ -18,15 +18,23 @@ const KINDS: [(&str, &str); 5] = [
     ("E", "Other broken promises"),
 ];
 /// The status in an entry, and its heading in the index.
-const STATUSES: [(&str, &str); 6] = [
+const STATUSES: [(&str, &str); 7] = [
     ("fixed", "Fixed"),
     ("partly fixed", "Partly fixed"),
     ("open, tried", "Tried without success"),
     ("no fix possible", "No fix is possible"),
     ("open, no time", "There was no time for these"),
+    ("limit", "Limits that no broker can lift"),
     ("not a bug", "Not bugs"),
 ];
-/// A sentence with one of these names a test, which a reader of the README has no use for.
+/// When a user meets a bug that is not wholly fixed, likeliest first: the words after `**Met:**`, and their heading.
+const OCCASIONS: [(&str, &str); 4] = [
+    ("in one fault", "In plain use, or with one ordinary fault"),
+    ("in overload", "On machines or links that are overloaded"),
+    ("in rare faults", "With rare faults, or several at once"),
+    ("under attack", "With hostile clients"),
+];
+/// A sentence with one of these names a test, which a user has no use for.
 const OF_TESTS: [&str; 5] =
     ["expected to fail", "shows it", "show it", "shows the same", "No test is marked"];
 const WIDTH: usize = 160;
@@ -36,8 +44,24 @@ struct Bug {
     status: &'static str,
     /// The letter of its worst kind.
     kind: &'static str,
-    /// What a user must know of a bug that is not wholly fixed.
-    left: Option<String>,
+    left: Option<Left>,
+}
+
+/// What a user must know of a bug that is not wholly fixed.
+struct Left {
+    what: String,
+    occasion: &'static str,
+}
+
+impl Left {
+    fn read(entry: &str) -> Result<Self> {
+        let (what, met) =
+            (without_tests(paragraph(entry, "**What is left:** ")?), paragraph(entry, "**Met:** ")?);
+        ensure!(!what.is_empty(), "what is left needs a sentence that names no test");
+        let known = OCCASIONS.map(|it| it.0);
+        let occasion = known.into_iter().find(|it| met.starts_with(it));
+        Ok(Self { what, occasion: occasion.with_context(|| format!("it is met in one of {known:?}"))? })
+    }
 }
 
 pub fn list() -> Result<()> {
@@ -50,8 +74,8 @@ pub fn list() -> Result<()> {
         bugs.push(Bug::read(name, &fs::read_to_string(&path)?).with_context(|| format!("in {path:?}"))?);
     }
     bugs.sort_by(|a, b| a.name.cmp(&b.name));
-    replace(&root().join("journal/bugs.md"), "## Fixed", None, &index(&bugs)?)?;
-    replace(&root().join("README.md"), "### Lost data", Some("## What is missing"), &known_issues(&bugs)?)
+    replace(&root().join("journal/bugs.md"), "## Fixed", &index(&bugs)?)?;
+    replace(&root().join("docs/known-issues.md"), "## ", &known_issues(&bugs)?)
 }
 
 impl Bug {
@@ -63,10 +87,9 @@ impl Bug {
         let (kind, _) =
             KINDS.into_iter().find(|it| kinds.starts_with(it.0)).context("the kind is unknown")?;
         let left = match status {
-            "fixed" | "not a bug" => None,
-            _ => Some(without_tests(paragraph(entry, "**What is left:** ")?)),
+            "fixed" | "limit" | "not a bug" => None,
+            _ => Some(Left::read(entry)?),
         };
-        ensure!(left.as_deref() != Some(""), "what is left needs a sentence that names no test");
         Ok(Self { name: name.into(), status, kind, left })
     }
 }
@@ -109,26 +132,28 @@ fn wrapped(mut item: String, words: &str) -> String {
     item
 }
 
+/// The likeliest first, and within one likelihood the worst.
 fn known_issues(bugs: &[Bug]) -> Result<String> {
-    let mut text = String::new();
-    for (kind, heading) in KINDS {
-        writeln!(text, "### {heading}\n")?;
-        let mut bugs = Vec::from_iter(bugs.iter().filter(|bug| bug.kind == kind));
-        bugs.sort_by_key(|bug| bug.status == "no fix possible");
-        for Bug { name, left, .. } in bugs {
-            if let Some(left) = left {
-                writeln!(text, "- [{name}](journal/bug-{name}.md): {left}")?;
+    let mut sections = Vec::new();
+    for (occasion, heading) in OCCASIONS {
+        let mut section = format!("## {heading}\n\n");
+        for (kind, harm) in KINDS {
+            for Bug { name, left, .. } in bugs.iter().filter(|bug| bug.kind == kind) {
+                if let Some(Left { what, .. }) = left.as_ref().filter(|left| left.occasion == occasion) {
+                    let harm =
+                        if kind == "E" { String::new() } else { format!(" ({})", harm.to_lowercase()) };
+                    writeln!(section, "- [{name}](../journal/bug-{name}.md){harm}: {what}")?;
+                }
             }
         }
-        writeln!(text)?;
+        sections.push(section);
     }
-    Ok(text)
+    Ok(sections.join("\n"))
 }
 
-/// Replaces the part of a file that begins with the heading `from`, up to the heading `to` or the file's end.
-fn replace(path: &Path, from: &str, to: Option<&str>, part: &str) -> Result<()> {
+/// Replaces a file from the first heading that begins with `from`.
+fn replace(path: &Path, from: &str, part: &str) -> Result<()> {
     let old = fs::read_to_string(path)?;
-    let find = |heading| old.find(heading).with_context(|| format!("{path:?} lacks `{heading}`"));
-    let end = to.map_or(Ok(old.len()), find)?;
-    Ok(fs::write(path, [&old[..find(from)?], part, &old[end..]].concat())?)
+    let (kept, _) = old.split_once(from).with_context(|| format!("{path:?} lacks `{from}`"))?;
+    Ok(fs::write(path, [kept, part].concat())?)
 }

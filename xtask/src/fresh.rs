@@ -2,9 +2,9 @@
 
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 
-use crate::{cargo, fuzz, run};
+use crate::{cargo, fuzz, run, suite};
 
 const SEEDS: u64 = 2000;
 const FUZZ_SECONDS: &str = "60";
@@ -31,11 +31,5 @@ pub fn fresh(arguments: &[String]) -> Result<()> {
         ))),
         fuzz::fuzz(&[FUZZ_SECONDS.into()]),
     ];
-    let failures = Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(format!("{:#}", it.err()?))));
-    ensure!(
-        failures.is_empty(),
-        "each of these is a bug, from the number {number}:\n{}",
-        failures.join("\n")
-    );
-    Ok(())
+    suite::all(outcomes).with_context(|| format!("each of these is a bug, from the number {number}"))
 }

@@ -4,6 +4,7 @@ mod bugs;
 mod fresh;
 mod fuzz;
 mod plant;
+mod suite;
 mod tools;
 
 use std::path::Path;
@@ -14,11 +15,14 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 name a task:
-  cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
-  cargo xtask fetch            only fetch it
+  cargo xtask quick [WORDS]    check Rust's format and lints, and run the tests that need no real cluster
+  cargo xtask test [WORDS]     all that CI runs; with words, either runs only the tests whose names hold one
+  cargo xtask long             every case, fresh inputs, the audit, the storm and every planted bug (hours)
+  cargo xtask fetch            only fetch what the tests need
+  cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
   cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see cases/cases)
-  cargo xtask bugs             write the index of bugs and the README's known issues from journal/bug-*.md
+  cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bug-*.md
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
                                (with `--share K/N` first, N runs divide the bugs among them)
@@ -45,8 +49,11 @@ fn main() -> ExitCode {
 
 fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
-        Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
-        Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "quick" => suite::quick(rest).map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "test" => suite::test(rest).map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "long" => suite::long().map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "fetch" => tools::fetch().map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "python" => suite::lints::python().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "cases" => run_cases(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "bugs" => bugs::list().map(|()| ExitCode::SUCCESS),
@@ -63,27 +70,8 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
     }
 }
 
-fn fetch() -> Result<()> {
-    tools::install(tools::FOR_TESTS)?;
-    tools::fetch_clients()
-}
-
-fn test(arguments: &[String]) -> Result<()> {
-    fetch()?;
-    run(&mut cargo("fmt --all --check"))?;
-    run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
-    run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
-    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))?;
-    if !rustix::process::geteuid().is_root() && env::var_os("CI").is_none() {
-        eprintln!("the cases that are expected to fail are skipped, since they need root");
-        return Ok(());
-    }
-    run(&mut cargo("build --locked --package shoal"))?;
-    run(cases("target/debug/shoal").arg("--known-failures").env("JOBS", "10"))
-}
-
 fn run_cases(arguments: &[String]) -> Result<()> {
-    fetch()?;
+    tools::fetch()?;
     run(&mut cargo("build --release --locked --package shoal"))?;
     run(cases("target/release/shoal").args(arguments))
 }

@@ -18,7 +18,7 @@ const PYTHON: Tool = ("python3", "python3");
 const PIP: Tool = ("pip3", "python3-pip");
 const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
-pub const FOR_TESTS: &[Tool] = &[
+const FOR_TESTS: &[Tool] = &[
     JDK,
     MAVEN,
     IP,
@@ -38,6 +38,12 @@ pub const FOR_TESTS: &[Tool] = &[
 ];
 pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT];
 
+/// Everything that the tests need.
+pub fn fetch() -> Result<()> {
+    install(FOR_TESTS)?;
+    fetch_clients()
+}
+
 pub fn install(tools: &[Tool]) -> Result<()> {
     let missing: Vec<_> =
         tools.iter().filter(|(program, _)| !exists(program)).map(|&(_, package)| package).collect();
@@ -56,7 +62,7 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 }
 
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
-pub fn fetch_clients() -> Result<()> {
+fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
     let wanted: [(&str, &str, Fetch); 3] = [
         ("java/pom.xml", "java-client", maven),
@@ -82,6 +88,12 @@ pub fn fetch_python_client() -> Result<()> {
     install(&[PIP])?;
     let list = root().join("crates/shoal/tests/clients/python/requirements.txt");
     fetch_unless_there(&list, &root().join("target/python-client"), pip)
+}
+
+/// Gives their folder.
+pub fn fetch_python_linters() -> Result<PathBuf> {
+    let folder = root().join("target/python-linters");
+    fetch_unless_there(&root().join("xtask/linters.txt"), &folder, pip).map(|()| folder)
 }
 
 /// A copy of the list marks a folder that holds all that it names.

@@ -33,8 +33,6 @@ mod slow;
 mod stalls;
 mod stock_clients;
 mod syncs;
-#[path = "../processes/turns.rs"]
-mod turns;
 mod useless;
 
 mod limits {

@@ -1,41 +1,26 @@
 //! Clusters and other processes for one test, with their own folder and addresses.
 
-use std::cell::OnceCell;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::thread::{self, panicking, sleep};
+use std::thread::{panicking, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_client::NewTopic;
 use shoal_local::{Layout, LocalCluster, Locks, Process, private_address};
 use tempfile::TempDir;
 
-use crate::turns::Turn;
-
 pub const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 /// The promise: a partition has a new leader within this.
 pub const FAILOVER: Duration = Duration::from_secs(15);
 /// No measure of speed: it only ends a test that would hang.
 pub const PATIENCE: Duration = Duration::from_secs(120);
-/// However starved the machine is, a test begins this often.
-const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
-
-thread_local! {
-    /// Each test has a thread of its own, with which its turn ends.
-    static TURN: OnceCell<Turn> = const { OnceCell::new() };
-}
 
 /// Removed at the end of a test that passes.
 pub struct Folder(TempDir);
 
 impl Folder {
-    /// A test's first folder comes before its first process, so this is where it waits for room on the machine.
     pub fn new() -> Self {
-        // Only a test's own thread bears its name. One that it has spawned is in the middle of the test, and must not wait.
-        if thread::current().name().is_some_and(|name| name.contains("::")) {
-            TURN.with(|turn| _ = turn.get_or_init(|| Turn::take(LONGEST_WAIT_FOR_ROOM)));
-        }
         Self(tempfile::Builder::new().prefix("shoal-test-").tempdir().unwrap())
     }
 

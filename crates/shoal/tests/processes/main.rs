@@ -35,6 +35,5 @@ mod tls;
 mod tools;
 mod topics;
 mod transcripts;
-mod turns;
 mod up;
 mod upgrade;

@@ -11,11 +11,8 @@ use std::time::Duration;
 use std::{env, thread};
 
 use super::cluster::test_folder;
-use crate::turns::Turn;
 
 const IS_OWN: &str = "FAULT_TEST_HAS_OWN_PROCESS";
-/// However starved the machine is, a story begins this often, so that all have begun within about 20 minutes.
-const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(8);
 
 /// A test may tell several stories, and its process tells them all.
 static STARTED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
@@ -47,7 +44,6 @@ pub(super) fn tell(name: &str, company: Company, story: impl FnOnce()) {
     let status = {
         let _shared = (company == Company::AnyStories).then(|| MACHINE.read().unwrap());
         let _alone = (company == Company::NoOtherStory).then(await_empty_machine);
-        let _turn = Turn::take(LONGEST_WAIT_FOR_ROOM);
         test.status()
     };
     let status = status.unwrap();
