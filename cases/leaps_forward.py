@@ -1,4 +1,4 @@
-"""A restart ends the doubt about clocks that leapt 60 to 70 minutes ahead."""
+"""Clocks that leap 60 to 70 minutes ahead must delete nothing, with or without a restart."""
 import os
 import time
 
@@ -7,13 +7,12 @@ from rig import FAULT, batch, case, until
 
 @case
 def restart_ends_doubt_of_leap_forward(cluster):
-    """All clocks leap AHEAD_S ahead, which is doubted. Then the brokers restart one by one. The control leaves out the restart."""
+    """All clocks leap AHEAD_S ahead. Then the brokers restart one by one. The control leaves out the restart."""
     cluster.grow(3), cluster.create("t", "--partitions 1 --set retention.ms=3600000"), time.sleep(3)
     assert cluster.write("t", batch(b"k", b"v", 100))
-    is_doubted = lambda: "clocks are all" in cluster.cli("status").stdout
     [cluster.harm(broker, clock_s=int(os.environ.get("AHEAD_S", 4000))) for broker in (1, 2, 3)]
-    assert until(30, is_doubted), "the leap was not noticed"
+    time.sleep(8)  # until they agree on it
     for broker in (1, 2, 3) * FAULT:
         cluster.stop(broker), cluster.start(broker), time.sleep(3)
     if until(30, lambda: time.sleep(1) or cluster.cli("consume t").returncode == 0 and len(cluster.read("t")) < 100):
-        return f"{100 - len(cluster.read('t'))} of 100 records that are under a minute old are gone, with retention.ms of an hour; still doubted: {is_doubted()}"
+        return f"{100 - len(cluster.read('t'))} of 100 records that are under a minute old are gone, with retention.ms of an hour"

@@ -1,14 +1,13 @@
-//! The time by which things grow old. No single clock can bring it forward.
+//! The time by which things grow old. No wall clock can bring it forward, nor can all of them together.
 //!
-//! It has two parts. The *date* counts only while a majority of the voters' wall clocks agree on it. The
-//! *uptime* needs no other machine: it is how long this data folder has been in use, over all its runs, and
-//! it advances only as far as both the wall clock and the monotonic clock do. So a jump of either is not
-//! counted, and neither is the time for which the broker was down.
+//! It has two parts. Things age by the *uptime*: how long this data folder has been in use, over all its runs. It
+//! advances only as far as both the wall clock and the monotonic clock do. So a jump of either is not counted, and
+//! neither is the time for which the broker was down. The *date* is what timestamps are made from and compared with.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Now;
 
@@ -51,32 +50,32 @@ impl Date {
 /// Its uptime means nothing to another broker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterTime {
-    pub uptime_ms: u64,
+    /// It is negative for what happened, on another broker, before this folder was made.
+    #[serde(serialize_with = "store_unsigned", deserialize_with = "read_signed")]
+    pub uptime_ms: i64,
     pub unix_ms: i64,
-    /// Unless this holds, `unix_ms` is only a guess, and must not make anything old.
+    /// Unless this holds, `unix_ms` is only a guess.
     pub agreed: bool,
+}
+
+fn store_unsigned<S: Serializer>(ms: &i64, to: S) -> Result<S::Ok, S::Error> {
+    ms.cast_unsigned().serialize(to)
+}
+
+fn read_signed<'de, D: Deserializer<'de>>(from: D) -> Result<i64, D::Error> {
+    u64::deserialize(from).map(u64::cast_signed)
 }
 
 impl ClusterTime {
     /// How much time has surely passed.
     pub fn since(self, earlier: Self) -> Duration {
-        let by_date = match self.agreed && earlier.agreed {
-            true => self.since_date(earlier.unix_ms),
-            false => Duration::ZERO,
-        };
-        by_date.max(self.uptime_since(earlier))
+        Duration::from_millis(self.uptime_ms.saturating_sub(earlier.uptime_ms).max(0) as u64)
     }
 
-    /// Gives a date to a time that was noted while none was agreed. It may come out late, but never early.
-    pub fn date_from(&mut self, later: Self) {
-        if later.agreed && !self.agreed {
-            let unix_ms = later.unix_ms.saturating_sub(later.uptime_since(*self).as_millis() as i64);
-            *self = Self { unix_ms, agreed: true, ..*self };
-        }
-    }
-
-    pub fn uptime_since(self, earlier: Self) -> Duration {
-        Duration::from_millis(self.uptime_ms.saturating_sub(earlier.uptime_ms))
+    pub fn earlier_by(self, ms: u64) -> Self {
+        let (uptime_ms, unix_ms) =
+            (self.uptime_ms.saturating_sub_unsigned(ms), self.unix_ms.saturating_sub_unsigned(ms));
+        Self { uptime_ms, unix_ms, ..self }
     }
 
     /// Zero for a date that is yet to come. It is only as sure as `self.agreed` says.
@@ -88,15 +87,15 @@ impl ClusterTime {
 /// Turns a broker's own clocks, and the date that it was last told, into [`ClusterTime`].
 #[derive(Default)]
 pub struct Timekeeper {
-    /// The uptime when `date` was taken.
-    uptime_ms: u64,
+    /// The uptime when `date` was taken. It is never negative.
+    uptime_ms: i64,
     date: Option<Date>,
 }
 
 impl Timekeeper {
     /// For recovery: an earlier run had reached this uptime.
     pub fn resume_from(&mut self, uptime_ms: u64) {
-        self.uptime_ms = self.uptime_ms.max(uptime_ms);
+        self.uptime_ms = self.uptime_ms.max(uptime_ms.cast_signed());
     }
 
     /// To be called every second or so. The uptime stands still until the first call.
@@ -106,7 +105,7 @@ impl Timekeeper {
     }
 
     pub fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
+        self.uptime_ms.cast_unsigned()
     }
 
     pub fn is_pending(&self) -> bool {
@@ -119,7 +118,7 @@ impl Timekeeper {
         };
         let passed_ms = now.ms_since(date.as_of);
         ClusterTime {
-            uptime_ms: self.uptime_ms.saturating_add_signed(passed_ms),
+            uptime_ms: self.uptime_ms.saturating_add(passed_ms),
             unix_ms: date.unix_ms.saturating_add(passed_ms),
             agreed: date.agreed && now.at - date.as_of.at < AGREEMENT_LASTS,
         }
@@ -175,13 +174,18 @@ mod tests {
     }
 
     #[test]
-    fn time_that_a_broker_was_down_counts_only_between_two_agreed_dates() {
-        for (agreed_before, agreed_after) in [(true, true), (true, false), (false, true)] {
-            let before = ClusterTime { uptime_ms: 70, unix_ms: 0, agreed: agreed_before };
-            let after = ClusterTime { uptime_ms: 90, unix_ms: WEEK_MS, agreed: agreed_after };
-            let expected = if agreed_before && agreed_after { WEEK_MS } else { 20 };
-            assert_eq!(after.since(before).as_millis() as i64, expected);
-        }
+    fn time_that_a_broker_was_down_does_not_count_even_between_two_agreed_dates() {
+        let before = ClusterTime { uptime_ms: 70, unix_ms: 0, agreed: true };
+        let after = ClusterTime { uptime_ms: 90, unix_ms: WEEK_MS, agreed: true };
+        assert_eq!(after.since(before), Duration::from_millis(20));
+    }
+
+    #[test]
+    fn an_uptime_is_stored_as_when_none_was_negative() {
+        let time = ClusterTime { uptime_ms: 70, unix_ms: 5, agreed: true };
+        assert_eq!(crate::encode(&time), crate::encode(&(70_u64, 5_i64, true)));
+        let read: ClusterTime = crate::decode(&crate::encode(&time.earlier_by(100))).unwrap();
+        assert_eq!(time.since(read), Duration::from_millis(100));
     }
 
     #[test]

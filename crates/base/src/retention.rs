@@ -8,8 +8,9 @@ pub struct Retention {
     pub delete: bool,
     pub max_age: Option<Duration>,
     pub max_bytes: Option<u64>,
-    /// How long a record is kept after it arrives, however old its timestamp, unless `max_age` is shorter.
-    pub grace: Duration,
+    /// If given, a record with an old timestamp is already old when it arrives. It then stays at least this long, unless
+    /// `max_age` is shorter.
+    pub grace: Option<Duration>,
     /// How far a timestamp may lie in the future. One that lies further ahead counts as lying this far.
     pub timestamp_lead: Duration,
     /// Whether a record may go once a later one has the same key.
@@ -23,14 +24,14 @@ pub struct Retention {
 }
 
 impl Default for Retention {
-    /// Kafka's defaults. The grace period is our own.
+    /// Kafka's defaults, except that an old timestamp shortens no record's stay.
     fn default() -> Self {
         const DAY: Duration = Duration::from_secs(24 * 60 * 60);
         Self {
             delete: true,
             max_age: Some(7 * DAY),
             max_bytes: None,
-            grace: Duration::from_mins(5),
+            grace: None,
             timestamp_lead: Duration::from_hours(1),
             compact: false,
             compaction_lag: Duration::ZERO,

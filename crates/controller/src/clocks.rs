@@ -1,5 +1,4 @@
-//! Puts on record what brokers report of their wall clocks, so that any broker can tell an operator, and the date that
-//! they believe.
+//! Puts on record what brokers report of their wall clocks, so that any broker can tell an operator.
 
 use shoal_base::Sender;
 use shoal_metadata::{ClockState, Record, Request, words};
@@ -26,18 +25,10 @@ pub fn record(draft: &mut Draft, requests: &[(Sender, Request)]) {
     }
 }
 
-/// Several brokers ask at about the same time, and the first is enough.
-pub fn renew_date(draft: &mut Draft, unix_ms: i64, replaces: Option<i64>) {
-    if draft.image().date_ms == replaces {
-        draft.push(Record::DateRenewed(unix_ms));
-    }
-}
-
 fn in_words(state: ClockState) -> String {
     match state {
-        ClockState::Right => "agrees with the others again".to_owned(),
+        ClockState::Right | ClockState::Leapt { .. } => "agrees with the others again".to_owned(),
         ClockState::Wrong { ahead_ms } => format!("is {}, and is ignored", words::clock_error(ahead_ms)),
         ClockState::Disputed => "cannot be checked, since no majority of clocks agrees".to_owned(),
-        ClockState::Leapt { .. } => "has leapt along with the others, and is not believed".to_owned(),
     }
 }

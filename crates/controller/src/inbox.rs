@@ -112,7 +112,6 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
-            | Request::RenewDate { .. }
             | Request::ReportFrames(_)
             | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,

@@ -9,6 +9,7 @@ use shoal_replication::Replicas;
 
 use crate::limits::Room;
 use crate::record::{Key, Unwritten};
+use crate::since::Clock;
 use crate::{Outcome, Ticket};
 
 /// What all the groups of a broker share.
@@ -64,6 +65,7 @@ pub struct Context<'a, 'w> {
     pub world: &'a mut World<'w>,
     pub group: &'a str,
     pub owner: Account,
+    pub clock: Clock,
     /// The bytes by which the group may grow.
     pub room: usize,
     pub turn: &'a mut Turn,

@@ -125,9 +125,10 @@ impl Group {
     /// how long may have been raised behind our back, so that takes two sweeps, with the controller's word between.
     pub fn sweep(&mut self, cx: &mut Context) {
         let World { image, time, confirmed_time, .. } = *cx.world;
-        let mut has_expired = |committed: &mut Since, time| {
-            let is_old = |since: &mut Since| since.has_lasted(image.settings().offsets_retention, time);
-            let is_abandoned = self.standing.as_mut().is_none_or(|it| it.empty.as_mut().is_some_and(is_old));
+        let clock = cx.clock;
+        let has_expired = |committed: &Since, time| {
+            let is_old = |since: &Since| clock.has_lasted(*since, image.settings().offsets_retention, time);
+            let is_abandoned = self.standing.as_ref().is_none_or(|it| it.empty.as_ref().is_some_and(is_old));
             is_old(committed) && is_abandoned
         };
         let mut is_any_spared = false;
@@ -143,6 +144,16 @@ impl Group {
         }
     }
 
+    /// Whether it has offsets that will expire unless somebody uses it.
+    pub fn is_ageing(&self) -> bool {
+        !self.offsets.is_empty() && !self.has_members()
+    }
+
+    /// The readings of the clock that its records hold.
+    pub fn times(&self) -> impl Iterator<Item = Since> {
+        self.offsets.commit_times().chain(self.standing.and_then(|it| it.empty))
+    }
+
     /// To be called after anything that may have changed the members.
     pub fn take_stock(&mut self, cx: &mut Context) {
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
@@ -151,7 +162,7 @@ impl Group {
             _ if !self.classic.is_empty() => occupied(Kind::Classic),
             _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
             Some(Standing { kind, empty: None, .. }) => {
-                Some(Standing { kind, empty: Some(Since::new(cx.world.time)), owner: self.owner })
+                Some(Standing { kind, empty: Some(cx.clock.at(cx.world.time)), owner: self.owner })
             }
             unchanged => unchanged,
         };
@@ -180,6 +191,7 @@ impl Group {
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?),
             Key::Silence(id) => self.silences.restore(id, read(value)?),
+            Key::Clock => unreachable!("the shard keeps the clock"),
         }
         Ok(())
     }

@@ -57,11 +57,15 @@ impl Offsets {
             let step = old.map_or(Ordering::Greater, |old| position.offset.cmp(&old.position.offset));
             let fence =
                 old.map(|old| old.fence).unwrap_or_default().after(sender, step, cx.world.next_connection);
-            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner, fence };
+            let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }
         Ok(())
+    }
+
+    pub fn commit_times(&self) -> impl Iterator<Item = Since> {
+        self.entries.values().map(|entry| entry.committed)
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {

@@ -23,6 +23,8 @@ pub enum Key<'a> {
     ConsumerMember(&'a str),
     /// Of a member of either protocol.
     Silence(&'a str),
+    /// Of the whole partition, under a group without a name.
+    Clock,
 }
 
 /// The group that a key is about, and what of it.

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Account, Batch, Moment, Threshold, earliest, threshold};
+use shoal_base::{Account, Batch, Moment, Threshold, decode, earliest, encode, threshold};
 use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
 use crate::group::Group;
 use crate::late_commits::Fence;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
-use crate::record::read_key;
+use crate::record::{Key, read_key};
+use crate::since::{Clock, Since};
 use crate::{Answer, Asked, Ticket};
 
 /// Time enough for the controller to confirm our settings.
@@ -27,6 +28,9 @@ pub struct Shard {
     next_sweep: Option<Moment>,
     /// The next sweep is the second of a pair, and removes what the first found.
     sweeps_again: bool,
+    clock: Clock,
+    /// The last reading that the log has of it.
+    saved_time: Option<Since>,
     bytes: usize,
     pub turn: Turn,
 }
@@ -37,12 +41,18 @@ impl Shard {
         let mut records = Records::of(batch).ok()?;
         while let Some(record) = records.next_record().ok()? {
             let (name, key) = read_key(record.key?)?;
+            if let Key::Clock = key {
+                self.saved_time = Some(decode(record.value?).ok()?);
+                continue;
+            }
             self.groups.entry(name.into()).or_default().restore(key, record.value, fence).ok()?;
         }
         Some(())
     }
 
     pub fn resume(&mut self, world: &mut World) {
+        let readings = self.groups.values().flat_map(Group::times).chain(self.saved_time);
+        self.clock = Clock::going_on_from(readings.map(Since::ms).max().unwrap_or(0), world.time);
         self.bytes = self.groups.values().map(Group::bytes).sum();
         self.groups.values().for_each(|group| world.room.change(group.owner, 0, group.bytes()));
         self.visit_all(world, Group::resume);
@@ -91,10 +101,17 @@ impl Shard {
         }
         if self.next_sweep.take_if(|at| *at <= now).is_some() {
             self.visit_all(world, Group::sweep);
+            self.save_clock(world);
             self.sweeps_again = world.wants_time_confirmed && !self.sweeps_again;
             if self.sweeps_again {
                 self.next_sweep = earliest([self.next_sweep, Some(now + SWEEP_AGAIN_AFTER)]);
             }
+        }
+    }
+
+    fn save_clock(&mut self, world: &World) {
+        if self.groups.values().any(Group::is_ageing) {
+            self.turn.records.push(world.time.unix_ms, "", Key::Clock, Some(&encode(&self.clock.at(world.time))));
         }
     }
 
@@ -137,6 +154,7 @@ impl Shard {
             world,
             group: &name,
             owner,
+            clock: self.clock,
             room,
             turn: &mut self.turn,
             alarm: group.alarm,

@@ -1,32 +1,46 @@
-//! The moment from which something of a group ages, in a form that another coordinator can read.
+//! The clock by which the groups of one partition age. It runs only while a coordinator does, so no wall clock expires anything.
+//!
+//! While anything is ageing, the coordinator saves the clock at each sweep, and the next goes on from there. What ran since
+//! is lost, which only makes things stay longer.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::ClusterTime;
 
-/// It has aged as much as the agreed date shows, or as long as one coordinator has watched it. So a wrong clock
-/// expires nothing, whether the coordinator that wrote this had it or the one that reads it.
+/// The moment from which something of a group ages, in a form that another coordinator can read.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Since {
-    /// `None` if no date was agreed at the time.
-    unix_ms: Option<i64>,
-    /// Our uptime when we first looked at it.
-    #[serde(skip)]
-    watched_from_ms: Option<u64>,
+pub enum Since {
+    /// Formats up to 8 have this and the next. Both count from the clock's beginning.
+    NoDate,
+    Date { unix_ms: i64 },
+    Reading { ms: i64 },
 }
 
 impl Since {
-    pub fn new(time: ClusterTime) -> Self {
-        Self { unix_ms: time.agreed.then_some(time.unix_ms), watched_from_ms: Some(time.uptime_ms) }
+    pub fn ms(self) -> i64 {
+        match self {
+            Self::NoDate | Self::Date { .. } => 0,
+            Self::Reading { ms } => ms,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Clock {
+    ahead_of_uptime_ms: i64,
+}
+
+impl Clock {
+    pub fn going_on_from(reading_ms: i64, time: ClusterTime) -> Self {
+        Self { ahead_of_uptime_ms: reading_ms.saturating_sub(time.uptime_ms) }
     }
 
-    pub fn has_lasted(&mut self, period: Duration, time: ClusterTime) -> bool {
-        let then = ClusterTime {
-            uptime_ms: *self.watched_from_ms.get_or_insert(time.uptime_ms),
-            unix_ms: self.unix_ms.unwrap_or_default(),
-            agreed: self.unix_ms.is_some(),
-        };
-        time.since(then) >= period
+    pub fn at(self, time: ClusterTime) -> Since {
+        Since::Reading { ms: time.uptime_ms.saturating_add(self.ahead_of_uptime_ms) }
+    }
+
+    pub fn has_lasted(self, since: Since, period: Duration, time: ClusterTime) -> bool {
+        i128::from(self.at(time).ms().saturating_sub(since.ms())) >= period.as_millis().cast_signed()
     }
 }

@@ -4,8 +4,7 @@
 //! them, and at least two, are within [`TOLERANCE_MS`] of each other. A minority of wrong clocks can then move it
 //! by no more than that, and a single one never forward.
 //!
-//! Clocks that are set by one server can all be wrong together. So a date that has leapt is not agreed (`leaps.rs`).
-//! Things meanwhile age by the time that their broker runs.
+//! Clocks that are set by one server can all be wrong together, so nothing ages by the date. It is for timestamps.
 //!
 //! Of the brokers at one IP address only one is asked, and brokers on other machines take the places of the rest.
 
@@ -15,7 +14,6 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Date, Moment, Now, Sender, mark};
 use shoal_metadata::{Broker, ClockState, Image};
 
-use crate::leaps::{Belief, Leaps};
 use crate::message::{Body, Outbox, Reading};
 use crate::timing::ms;
 
@@ -50,7 +48,8 @@ pub struct Clocks {
     last_agreed: Option<(i64, Moment)>,
     /// By so much that date may have been early.
     lag_ms: i64,
-    leaps: Leaps,
+    /// If all clocks have been set since, this may be the right one.
+    first_agreed: Option<(i64, Moment)>,
     started: Now,
     /// `None` once enough clocks have answered.
     pending_until: Option<Moment>,
@@ -64,8 +63,6 @@ pub struct Comparison {
     pub date: Date,
     /// What the metadata should say of our own clock.
     pub state: ClockState,
-    /// The date that it should have, if its own is due to be renewed.
-    pub renewal_ms: Option<i64>,
 }
 
 impl Clocks {
@@ -79,7 +76,7 @@ impl Clocks {
             answers: BTreeMap::new(),
             last_agreed: None,
             lag_ms: 0,
-            leaps: Leaps::default(),
+            first_agreed: None,
             started: now,
             pending_until: Some(now.at),
             has_news: false,
@@ -88,7 +85,6 @@ impl Clocks {
     }
 
     pub fn handle_roster(&mut self, now: Moment, image: &Image, voters: &[BrokerId]) {
-        self.leaps.handle_image(now, image, image.is_current(self.me.id, self.me.incarnation));
         let others = image.brokers().filter(|broker| !voters.contains(&broker.id()));
         let voting = voters.iter().filter_map(|&id| image.broker(id));
         let candidates = voting.chain(others).map(|broker| broker.registration.sender());
@@ -144,16 +140,9 @@ impl Clocks {
             let ahead_ms = now.unix_ms.saturating_sub(unix_ms);
             mark!("membership: a broker's clock is outvoted", if ahead_ms.unsigned_abs() > TOLERANCE_MS);
             let own = (ahead_ms.unsigned_abs() <= TOLERANCE_MS).then_some(now.unix_ms);
-            let Belief { expected_ms, renewal_ms } = self.leaps.judge(now.at, unix_ms, self.is_on_panel());
-            let state = match (judge(ahead_ms, recorded), expected_ms) {
-                (ClockState::Right, Some(expected_ms)) => {
-                    leapt(unix_ms.saturating_sub(expected_ms), recorded)
-                }
-                (state, _) => state,
-            };
-            let possible_ms = span(agreeing.iter().copied().chain(own).chain(expected_ms));
-            // Too late a timestamp on a record does less harm than too early a one.
-            let unix_ms = unix_ms.max(expected_ms.unwrap_or(unix_ms));
+            let first = carry_on(*self.first_agreed.get_or_insert((unix_ms, now.at)), now.at);
+            let before_a_leap = Some(first).filter(|first| first.abs_diff(unix_ms) > WRONG_MS);
+            let possible_ms = span(agreeing.iter().copied().chain(own).chain(before_a_leap));
             (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
             let slowest = self.answers.values().map(|&(_, _, took)| took).max().unwrap_or_default();
             self.lag_ms = slowest.as_millis() as i64;
@@ -161,11 +150,11 @@ impl Clocks {
                 as_of: now,
                 unix_ms,
                 lag_ms: self.lag_ms,
-                agreed: expected_ms.is_none(),
+                agreed: true,
                 possible_ms,
                 pending: false,
             };
-            return Comparison { date, state, renewal_ms };
+            return Comparison { date, state: judge(ahead_ms, recorded) };
         }
 
         // When all clocks are set at once, the answers in hand disagree until the next are in.
@@ -175,31 +164,24 @@ impl Clocks {
         mark!("membership: no majority of clocks agrees", if has_lasted);
         let state = match self.panel.len() {
             1 => ClockState::Right,
-            // Only the record carries the doubt about a leap over a restart, so that stays until a date is agreed.
-            _ if has_lasted && !matches!(recorded, ClockState::Leapt { .. }) => ClockState::Disputed,
+            _ if has_lasted => ClockState::Disputed,
             _ => recorded,
         };
-        Comparison { date: self.guess(now, &readings), state, renewal_ms: None }
+        Comparison { date: self.guess(now, &readings), state }
     }
 
     /// While no date is agreed, any clock may be the right one, and so may one that has since been set.
     fn guess(&self, now: Now, readings: &[i64]) -> Date {
-        let carry_on =
-            |(unix_ms, at): (i64, Moment)| unix_ms.saturating_add((now.at - at).as_millis() as i64);
-        let carried = self.last_agreed.map(carry_on);
-        let from_start = carry_on((self.started.unix_ms, self.started.at));
-        let known = span(readings.iter().copied().chain([now.unix_ms, carried.unwrap_or(from_start)]));
-        // After a blackout every clock may be far behind, each by its own amount.
-        let on_record = self.leaps.carried_ms(now.at).filter(|_| self.panel.len() > 1);
-        let known =
-            span([*known.start(), *known.end()].into_iter().chain(on_record.filter(|it| it > known.end())));
+        let carried = self.last_agreed.map(|date| carry_on(date, now.at));
+        let first = carry_on(self.first_agreed.unwrap_or((self.started.unix_ms, self.started.at)), now.at);
+        let known = span(readings.iter().copied().chain([now.unix_ms, first]).chain(carried));
         let pending = self.panel.len() > 1 && self.pending_until.is_some_and(|until| now.at < until);
         let (unix_ms, possible_ms) = match (self.panel.len(), carried) {
             (1, _) => (now.unix_ms, known),
             _ if pending => (now.unix_ms, known),
             (_, Some(carried)) => (carried, known),
-            // Too late a timestamp on a record does less harm than too early a one.
-            (_, None) if readings.len() >= self.needed() => (*known.end(), known),
+            // Of two clocks that disagree, one may be right. Of more, most are wrong, as when a blackout has reset them all.
+            (2, None) if readings.len() == 2 => (*known.end(), known),
             (_, None) => (*known.end(), i64::MIN..=i64::MAX),
         };
         Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: false, possible_ms, pending }
@@ -261,6 +243,11 @@ fn largest_agreement(sorted: &[i64]) -> Option<&[i64]> {
     from_each.max_by_key(|agreeing| agreeing.len())
 }
 
+/// What a date has become by our monotonic clock.
+fn carry_on((unix_ms, as_of): (i64, Moment), now: Moment) -> i64 {
+    unix_ms.saturating_add((now - as_of).as_millis() as i64)
+}
+
 fn span(readings: impl Iterator<Item = i64>) -> std::ops::RangeInclusive<i64> {
     let (earliest, latest) = readings.fold((i64::MAX, i64::MIN), |(min, max), it| (min.min(it), max.max(it)));
     earliest..=latest
@@ -279,20 +266,9 @@ fn judge(ahead_ms: i64, recorded: ClockState) -> ClockState {
     }
 }
 
-/// Likewise.
-fn leapt(ahead_ms: i64, recorded: ClockState) -> ClockState {
-    match recorded {
-        ClockState::Leapt { ahead_ms: known } if known.abs_diff(ahead_ms) <= ahead_ms.unsigned_abs() / 4 => {
-            recorded
-        }
-        _ => ClockState::Leapt { ahead_ms },
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use shoal_base::{Incarnation, Timekeeper};
-    use shoal_metadata::{Delta, Endpoint, Record, Registration};
 
     use super::*;
 
@@ -363,39 +339,7 @@ mod tests {
         let mut keeper = Timekeeper::default();
         keeper.set_date(clocks.compare(now, None).date);
         assert_eq!(keeper.timestamp(now), TRUE_MS + 700);
-        assert_eq!(keeper.time(now).unix_ms, TRUE_MS, "things age by the earliest that it may be");
-    }
-
-    #[test]
-    fn a_dispute_does_not_take_a_leap_off_the_record() {
-        let registration = Registration {
-            id: sender(0).id,
-            incarnation: sender(0).incarnation,
-            rack: String::new(),
-            client_endpoint: Endpoint { host: "host".into(), port: 9092 },
-            peer_address: sender(0).address,
-            disk: None,
-            floating_ip: None,
-        };
-        let mut image = Image::default();
-        image.apply(Record::BrokerRegistered(registration.into()), &mut Delta::default());
-        let leapt = ClockState::Leapt { ahead_ms: 4_000_000 };
-        for (recorded, expected) in [(ClockState::Right, ClockState::Disputed), (leapt, leapt)] {
-            image.apply(Record::ClockCompared(sender(0).id, recorded), &mut Delta::default());
-            let at = |second: u64| Now {
-                at: Moment::START + ms(1000 * second),
-                unix_ms: TRUE_MS + 1000 * second as i64,
-            };
-            let mut clocks = Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), at(0)) };
-            let mut state = recorded;
-            for now in (0..60).map(at) {
-                for id in 1..3 {
-                    clocks.handle_answer(now, sender(id).id, now.at, now.unix_ms + 10_000 * id as i64);
-                }
-                state = clocks.compare(now, image.broker(sender(0).id)).state;
-            }
-            assert_eq!(state, expected);
-        }
+        assert_eq!(keeper.time(now).unix_ms, TRUE_MS, "timestamps expire by the earliest that it may be");
     }
 
     #[test]

@@ -29,7 +29,6 @@ mod fallback;
 mod gossip;
 mod hints;
 mod jury;
-mod leaps;
 mod machines;
 mod membership;
 mod message;

@@ -49,7 +49,7 @@ pub enum ClockState {
     },
     /// Enough voters answer, but no majority of them agrees on the date.
     Disputed,
-    /// It agrees with the others, but all are this far from the date that the cluster has carried on, and are not believed.
+    /// Only folders of format 8 have this. It means no more than `Right`.
     Leapt {
         ahead_ms: i64,
     },

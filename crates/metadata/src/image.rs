@@ -52,10 +52,6 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
-    /// A date that the brokers have lately believed, by which they notice a leap of all their clocks. A snapshot has it
-    /// at its very end, which older ones lack.
-    #[serde(skip)]
-    pub date_ms: Option<i64>,
 }
 
 impl Image {
@@ -263,7 +259,7 @@ impl Image {
                 self.budget = budget;
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
-            Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::DateRenewed(_) => {}
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),

@@ -73,6 +73,6 @@ pub enum Record {
     DiskVouchedFor(BrokerId),
     /// A log that is in sync on record lacks committed records, so the broker's other logs may be old too.
     DiskContradicted(BrokerId),
-    /// It is this date, or later.
+    /// Only logs of format 8 have this. It changes nothing.
     DateRenewed(i64),
 }

@@ -79,11 +79,6 @@ pub enum Request {
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
-    /// It is this date, or later. `replaces` keeps a request that was delayed from setting the record back.
-    RenewDate {
-        unix_ms: i64,
-        replaces: Option<i64>,
-    },
 }
 
 impl Request {
@@ -100,7 +95,6 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
-            | Self::RenewDate { .. }
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,

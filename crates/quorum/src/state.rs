@@ -71,7 +71,7 @@ pub struct State {
     pub anchors: Anchors,
 }
 
-/// A snapshot of format 7 or earlier ends before the date.
+/// A snapshot of format 7 or earlier ends before the date, and only one of format 8 has any. Nothing goes by it.
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
     #[serde(with = "State")]
@@ -82,15 +82,13 @@ struct Snapshot {
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Snapshot { state: self.clone(), date_ms: self.image.date_ms }.serialize(to)
+        Snapshot { state: self.clone(), date_ms: None }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, date_ms } = Snapshot::deserialize(from)?;
-        state.image.date_ms = date_ms;
-        Ok(state)
+        Ok(Snapshot::deserialize(from)?.state)
     }
 }
 
@@ -219,13 +217,13 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read() {
-        let mut state = State::blank(ClusterId::default());
+    fn a_snapshot_with_a_date_is_read_and_so_is_one_that_ends_before_it() {
+        let state = State::blank(ClusterId::default());
         let mut older = shoal_base::encode(&state);
         assert_eq!(older.pop(), Some(0));
         assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
-        state.image.date_ms = Some(7);
-        assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
+        let dated = Snapshot { state: state.clone(), date_ms: Some(7) };
+        assert_eq!(unpack::<State>(&pack(&dated)).unwrap().image, state.image);
     }
 
     #[test]

@@ -139,6 +139,8 @@ impl Follower {
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),
+            FromLeader::Ages(ages) if self.has_begun() => return cx.store.learn_ages(cx.now, id, &ages),
+            FromLeader::Ages(_) => return,
             FromLeader::Diverged { epoch_end, comparable_from } => {
                 self.cut_back(cx, epoch_end, comparable_from)
             }

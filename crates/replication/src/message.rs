@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Cutoffs, PastProducers, Patch};
+use shoal_storage::{Age, Cutoffs, PastProducers, Patch};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -139,6 +139,8 @@ pub enum FromLeader {
     /// This much of the log is to go. It is also said in a session that carries no batches.
     Delete(Cutoffs),
     Compact(Compaction),
+    /// How long I have stored what you hold, or what follows.
+    Ages(Vec<Age>),
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.

@@ -203,6 +203,7 @@ impl Sim {
         let world = &mut *self.world();
         let now = world.now;
         world.machine_mut(broker).clock.set_rate(now, percent);
+        world.checks.ledger.clocks.note_rate(broker, percent);
         [Plane::Control, Plane::Data].into_iter().for_each(|plane| world.nudge(broker, plane));
     }
 

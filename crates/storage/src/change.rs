@@ -43,7 +43,7 @@ impl Change {
     /// The store's uptime was at least this when the change was made.
     pub fn uptime_ms(&self) -> u64 {
         match self {
-            Self::Append { arrived, .. } => arrived.uptime_ms,
+            Self::Append { arrived, .. } => arrived.uptime_ms.max(0).cast_unsigned(),
             Self::Uptime(uptime_ms) => *uptime_ms,
             _ => 0,
         }

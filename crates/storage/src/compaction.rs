@@ -72,10 +72,7 @@ impl Plan {
     }
 
     fn may_extend(&self, output: &Segment, input: &Segment) -> bool {
-        let is_too_young = |age| {
-            output.base < input.base
-                && (input.arrived.since(output.created) >= age || output.would_span(age, input.max_timestamp))
-        };
+        let is_too_young = |age| output.base < input.base && input.arrived.since(output.created) >= age;
         output.size < self.segment_bytes && !self.segment_age.is_some_and(is_too_young)
     }
 }

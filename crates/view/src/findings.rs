@@ -314,21 +314,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         );
     }
     if let Some(what) = wrong_clocks(brokers) {
-        found(what, "Set it right. Meanwhile retention and timestamps go by the other brokers' clocks.");
+        found(what, "Set it right. Meanwhile timestamps go by the other brokers' clocks.");
     }
     if brokers.iter().any(|broker| broker.clock_disputed) {
         found(
             "no majority of the voters' clocks agree on the date".to_owned(),
-            "Set them right. Meanwhile nothing is deleted early: records age only while their broker runs.",
-        );
-    }
-    if let Some(leap_ms) = brokers.iter().find_map(|broker| broker.clock_leap_ms) {
-        found(
-            format!(
-                "the clocks are all {} by the time that the cluster has counted, as after an outage or with a bad time server",
-                words::clock_error(leap_ms)
-            ),
-            "If they are right, run `shoal settings set confirmed.date.ms=$(date +%s)000`. Meanwhile records age only while their broker runs.",
+            "Set them right. Nothing is deleted early, but timestamps that brokers give may be wrong.",
         );
     }
     if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {

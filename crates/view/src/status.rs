@@ -79,8 +79,6 @@ pub struct BrokerStatus {
     pub clock_ahead_ms: Option<i64>,
     /// It is live, and finds that no majority of the voters' clocks agree.
     pub clock_disputed: bool,
-    /// By how much all clocks have leapt ahead, if it is live and does not believe them.
-    pub clock_leap_ms: Option<i64>,
     /// The broker that holds this one's floating address, if that is another.
     pub address_held_by: Option<i32>,
     /// It is live, and has lately failed to add or remove a floating address.
@@ -190,10 +188,6 @@ impl Status {
                     _ => None,
                 },
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
-                clock_leap_ms: match broker.clock {
-                    ClockState::Leapt { ahead_ms } if broker.is_live() => Some(ahead_ms),
-                    _ => None,
-                },
                 address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
                 hook_fails: broker.hook_fails && broker.is_live(),
                 lag_ms: broker.health.duty.lag().map(|lag| lag.took.as_millis() as u64),

@@ -32,8 +32,7 @@ pub struct Settings {
     pub reuse_held_names: bool,
     pub default_partitions: u32,
     pub offsets_retention: Duration,
-    pub retention_grace: Duration,
-    pub confirmed_date_ms: Option<i64>,
+    pub retention_grace: Option<Duration>,
     pub longest_gathering: Duration,
     pub longest_congested_gathering: Duration,
     pub shed_load: bool,
@@ -65,7 +64,6 @@ impl Default for Settings {
             default_partitions: 1,
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
-            confirmed_date_ms: None,
             longest_gathering: Duration::from_millis(1),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
@@ -124,26 +122,15 @@ impl Settings {
                     .map(|minutes| settings.offsets_retention = Duration::from_mins(minutes))
             },
         },
+        // Gains the room that a backfill takes, up to a whole retention sooner, as in Kafka. It is off because a
+        // producer whose clock is behind, or brokers whose clocks are all ahead, make new records look like a backfill.
+        // Set it if old records must go by their timestamps, and the clocks are watched. See journal/running-time.md.
         ConfigKey {
             name: "retention.grace.ms",
             kind: Long,
-            default: "300000",
-            doc: "How long a record with an old timestamp is kept after it arrives, or retention.ms if that is less.",
-            set: |settings, value| millis(value, 0).map(|grace| settings.retention_grace = grace),
-        },
-        // Gains an end to the doubt about clocks that have all leapt, so that things age by the date again; no
-        // gain was measured. It is unset because only a person can tell a long outage from a bad time server,
-        // and believing the latter deletes records early. Set it when `shoal status` asks, and the clocks are
-        // right. See journal/bug-clocks-wrong-together.md.
-        ConfigKey {
-            name: "confirmed.date.ms",
-            kind: Long,
-            default: "0",
-            doc: "The true date, in milliseconds since 1970. Clocks that have leapt to within an hour of it are believed.",
-            set: |settings, value| {
-                between(value, 0, i64::MAX as u64)
-                    .map(|unix_ms| settings.confirmed_date_ms = Some(unix_ms as i64).filter(|&it| it > 0))
-            },
+            default: "-1",
+            doc: "Unless this is -1, a record arrives as old as its timestamp says, as in Kafka, and may go once it has been stored this long.",
+            set: |settings, value| limit(value).map(|ms| settings.retention_grace = ms.map(Duration::from_millis)),
         },
         ConfigKey {
             name: "auto.leader.rebalance.enable",

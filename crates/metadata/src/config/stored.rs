@@ -7,6 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{Settings, TopicConfig};
 
+/// Earlier versions stored these. One that was kept would make every later change be refused.
+const RETIRED: [&str; 1] = ["confirmed.date.ms"];
+
 macro_rules! stored_as_given {
     ($($config:ty),+) => {$(
         impl Serialize for $config {
@@ -17,7 +20,8 @@ macro_rules! stored_as_given {
 
         impl<'de> Deserialize<'de> for $config {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let given = BTreeMap::<String, String>::deserialize(deserializer)?;
+                let mut given = BTreeMap::<String, String>::deserialize(deserializer)?;
+                given.retain(|name, _| !RETIRED.contains(&name.as_str()));
                 let mut known = given.clone();
                 known.retain(|name, _| Self::KEYS.iter().any(|key| key.name == name));
                 // To take the default for a value that we cannot read might delete records.

@@ -17,7 +17,6 @@ pub struct Clock {
     timekeeper: Timekeeper,
     ahead_ms: Option<i64>,
     next_report: Moment,
-    next_renewal: Moment,
 }
 
 impl Clock {
@@ -34,7 +33,7 @@ impl Clock {
 
 impl ControlPlane {
     pub(super) fn compare_clocks(&mut self, now: Now) {
-        let Comparison { date, state, renewal_ms } = self.membership.compare_clocks(now);
+        let Comparison { date, state } = self.membership.compare_clocks(now);
         self.clock.ahead_ms = date.agreed.then(|| now.unix_ms.saturating_sub(date.unix_ms));
         self.clock.timekeeper.set_date(date.clone());
         self.outputs.push(ControlOutput::Data(ToData::Date(date)));
@@ -43,10 +42,6 @@ impl ControlPlane {
         if self.serving && is_news && self.clock.next_report <= now.at {
             self.clock.next_report = now.at + BETWEEN_REPORTS;
             self.ask(now, Request::ReportClock(state));
-        }
-        if let Some(unix_ms) = renewal_ms.filter(|_| self.serving && self.clock.next_renewal <= now.at) {
-            self.clock.next_renewal = now.at + BETWEEN_REPORTS;
-            self.ask(now, Request::RenewDate { unix_ms, replaces: self.image().date_ms });
         }
     }
 }

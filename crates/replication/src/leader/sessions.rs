@@ -74,6 +74,7 @@ impl Leader {
                     let clean_before = cx.log(id).clean_before();
                     let begin = FromLeader::Begin { epoch_start, cutoffs, purged, clean_before };
                     cx.links.send(from, &Message::ToFollower(session, begin));
+                    self.tell_ages(cx, from, session, position.end);
                     self.tell_high_watermark(cx);
                 }
                 Some(Objection::Diverged(_)) if self.has_forgotten(cx, from, position) => {
@@ -155,6 +156,15 @@ impl Leader {
         }
     }
 
+    /// A follower that is trusted has been running all the while, and knows them.
+    fn tell_ages(&mut self, cx: &mut Context, to: BrokerId, session: Session, held: Offset) {
+        let log = cx.log(self.id);
+        if log.start() < held && self.follower(to).is_some_and(|it| it.standing != Standing::Trusted) {
+            let ages = log.ages_held(held, cx.store.timekeeper().time(cx.now));
+            cx.links.send(to, &Message::ToFollower(session, FromLeader::Ages(ages)));
+        }
+    }
+
     /// What the follower has synced stays true; what was on its way may be lost.
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
@@ -203,6 +213,10 @@ impl Leader {
                 return Fed::Nothing;
             }
         };
+        if let Some(until) = batches.last().map(|last| last.header().end_offset()) {
+            let ages = cx.log(id).ages_to_copy(*sent, until, cx.store.timekeeper().time(cx.now));
+            cx.links.send(to, &Message::ToFollower(*session, FromLeader::Ages(ages)));
+        }
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);

@@ -115,21 +115,19 @@ fn a_broker_that_is_on_its_own_deletes_nothing_by_its_clock() {
 }
 
 #[test]
-fn a_backfill_is_kept_for_the_grace_period_and_then_goes_although_the_leaders_clock_is_behind() {
+fn a_backfill_is_kept_until_a_grace_is_set_and_has_passed_and_then_goes_although_the_leaders_clock_is_behind() {
     without_load(3, |cluster| {
         let topic = OwnTopic::create(cluster, "t", 3, &[]);
         let [leader, others @ ..] = topic.replicas::<3>(cluster);
         cluster.shift_clock(leader, -30 * DAY_S);
+        await_status(cluster, others[0], &[&format!("The clock of broker {leader} is 30 days behind")]);
         topic.write_dated(cluster, true_time_ms() - 8 * DAY_MS, HUNDRED).unwrap();
         topic.write(cluster, HUNDRED);
-        for broker in others {
-            cluster.shift_clock(broker, 240);
-        }
-        sleep(SEVERAL_SWEEPS);
-        assert_eq!(topic.read(cluster).len(), 200);
-
-        for broker in others {
-            cluster.shift_clock(broker, 600);
+        others.into_iter().for_each(|broker| cluster.shift_clock(broker, 600));
+        for grace_ms in [300_000, 1000] {
+            sleep(SEVERAL_SWEEPS);
+            assert_eq!(topic.read(cluster).len(), 200);
+            cluster.run(leader, &format!("settings set retention.grace.ms={grace_ms}"));
         }
         wait_for("the backfill has gone", || (topic.start(cluster) > 0).then_some(()));
         assert_eq!(topic.read(cluster).len(), 100);

@@ -46,12 +46,12 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
         // Overrides, which void a promise.
-        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" | "confirmed.date.ms" => {
+        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" => {
             return Some(key.default.to_owned());
         }
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
 
-        "retention.ms" | "retention.bytes" if dice.chance(0.3) => return Some("-1".to_owned()),
+        "retention.ms" | "retention.bytes" | "retention.grace.ms" if dice.chance(0.3) => return Some("-1".to_owned()),
         "retention.ms" | "min.compaction.lag.ms" | "delete.retention.ms" | "retention.grace.ms" => {
             let brief = dice.scale(50, 8000);
             dice.pick(&[0, brief, brief, brief, HOUR_MS])

@@ -124,32 +124,6 @@ fn nor_do_they_if_every_broker_restarts() {
     });
 }
 
-/// A broker with a new disk has no past of its own to go by.
-#[test]
-fn nor_on_a_rebuilt_copy_until_an_operator_whom_the_status_tells_has_confirmed_them() {
-    script(Setup::of(3), async |sim| {
-        let [rebuilt, other, _] = voters::<3>(sim).await;
-        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
-        let (partition, mut producer) = written(sim, "t", &[rebuilt, other]).await;
-        sim.waive("t");
-        let leapt_to_ms = sim.image().date_ms.unwrap() + 20 * DAY_MS;
-        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * DAY_MS));
-        sim.wipe(rebuilt, Drive::BOTH);
-        sim.start(rebuilt);
-        sim.settle().await;
-        sim.expect(secs(120), "it leads again", || sim.leader_of(&partition) == Some(rebuilt)).await;
-        producer.write().await;
-        sim.expect_throughout(FOR_GOOD, "nothing goes early", || start(sim, rebuilt, &partition) == 0).await;
-
-        let findings = async || sim.status_at(other).await.unwrap().findings;
-        assert!(findings().await[0].what.starts_with("The clocks are all 20 days ahead"));
-        sim.configure_cluster(&[("confirmed.date.ms", leapt_to_ms.to_string())]).await;
-        sim.expect(FOR_GOOD, "the date counts again", || start(sim, rebuilt, &partition) == 2).await;
-        sim.sleep(secs(10)).await;
-        assert!(findings().await.is_empty());
-    });
-}
-
 #[test]
 fn clocks_that_are_behind_together_refuse_no_right_timestamp_and_their_return_deletes_nothing() {
     script(Setup::of(3), async |sim| {

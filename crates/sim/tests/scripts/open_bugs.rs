@@ -15,22 +15,6 @@ fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "clocks that were wrong from the founding delete nothing")]
-fn clocks_wrong_together() {
-    script_from_nothing(Setup::of(3), async |sim| {
-        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
-        sim.heal();
-        sim.settle().await;
-        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
-        let (partition, _) = written(sim, "t", &sim.brokers()).await;
-        sim.waive("t");
-        let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
-        sim.expect_throughout(secs(60), "clocks that were wrong from the founding delete nothing", is_kept)
-            .await;
-    });
-}
-
-#[test]
 #[should_panic(expected = "a stuck data thread gave no refusal")]
 fn stuck_thread_cannot_refuse() {
     apart(async |sim| {

@@ -1,10 +1,10 @@
-//! When the batches that have no segment yet arrived at this replica.
+//! When the batches that have no segment yet arrived, at this replica or at the one that it copied them from.
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterTime, Offset};
 
 /// Batches that arrive within the same second of uptime share the time of the last of them.
-const GRAIN_MS: u64 = 1000;
+const GRAIN_MS: i64 = 1000;
 
 /// Each entry says that the log had reached this end by this time. There are no more of them than batches.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,8 +35,12 @@ impl Arrivals {
         self.0.is_sorted_by_key(|&(reached, _)| reached) && self.0.last().is_some_and(|last| last.0 >= end)
     }
 
-    pub fn times_mut(&mut self) -> impl Iterator<Item = &mut ClusterTime> {
-        self.0.iter_mut().map(|(_, time)| time)
+    pub fn entries(&self) -> &[(Offset, ClusterTime)] {
+        &self.0
+    }
+
+    pub fn entries_mut(&mut self) -> &mut [(Offset, ClusterTime)] {
+        &mut self.0
     }
 
     pub fn truncate(&mut self, to: Offset) {

@@ -41,10 +41,6 @@ pub(super) struct Cleaning {
 }
 
 impl Cleaning {
-    pub fn times_mut(&mut self) -> impl Iterator<Item = &mut ClusterTime> {
-        self.tombstones.iter_mut().map(|(_, since)| since)
-    }
-
     pub fn truncate(&mut self, to: Offset) {
         let generations = self.tombstones.iter_mut().map(|(end, _)| end);
         for offset in generations.chain([
@@ -178,7 +174,7 @@ impl Log {
         time: ClusterTime,
     ) -> (Offset, Option<Duration>) {
         let mut expired = self.state.cleaning.purge_before;
-        let led_for = self.led_since.map_or(Duration::ZERO, |since| time.uptime_since(since));
+        let led_for = self.led_since.map_or(Duration::ZERO, |since| time.since(since));
         let spared_for = (retention.tombstone_life / 10).min(SPARED_BY_A_NEW_LEADER).saturating_sub(led_for);
         for &(end, since) in self.state.cleaning.tombstones.iter().filter(|_| retention.compact) {
             let life_left = retention.tombstone_life.saturating_sub(time.since(since));

@@ -1,5 +1,6 @@
 //! One partition's log: its segments, its tail, and what is known about its records without reading them.
 
+mod ages;
 mod arrivals;
 mod cleaning;
 mod damage;
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, ClusterTime, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
 use uuid::Uuid;
 
+pub use self::ages::Age;
+use self::ages::Announced;
 use self::arrivals::Arrivals;
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::{Compacted, Need};
@@ -48,6 +51,7 @@ pub struct Log {
     pub(crate) asked_clean: Offset,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
+    announced: Announced,
     trimming: Trimming,
     damage: Damage,
     /// When a read of its segments last met damage.
@@ -316,6 +320,7 @@ impl Log {
         }
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
+        self.announced.forget_arrivals_until(state.end);
         state.producers.note(header, state.committed, state.cleaning.gaps_before);
         if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
             state.cleaning.gaps_before = header.end_offset();
@@ -368,7 +373,7 @@ impl Log {
         index_interval: u64,
         mut new_file: impl FnMut() -> FileId,
     ) -> Vec<Piece> {
-        let retention @ Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
+        let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
         let State { segments, arrivals, .. } = &mut self.state;
         if let Some((last, newest)) = segments.last_mut().zip(arrivals.last()) {
             last.open &= newest.since(last.created) < segment_age;
@@ -378,7 +383,7 @@ impl Log {
             let arrived = arrivals.of(batch.header().end_offset());
             if let Some(last) = segments.last_mut() {
                 last.open &= last.bytes() + batch.len() as u64 <= segment_bytes
-                    && !retention::would_prolong(last, batch.header().max_timestamp(), arrived, &retention);
+                    && !self.announced.take_boundary(last.end);
             }
             if segments.last().is_none_or(|last| !last.open) {
                 segments.push(Segment::new(new_file(), batch.header().base_offset(), arrived));

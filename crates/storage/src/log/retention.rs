@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterTime, Offset, Retention};
 
-use super::{Log, State};
+use super::Log;
 use crate::segment::{FileId, Segment, is_undated};
 
 /// How much of a log is to go. The partition's leader decides this for all replicas.
@@ -49,15 +49,16 @@ impl Vintage {
         Self { timestamp: segment.max_timestamp, has_undated: segment.has_undated, arrived: segment.arrived }
     }
 
-    /// How long it is until the records are of this age. It is never zero too early, whatever one clock says.
+    /// How long it is until the records are of this age. It is never zero too early, whatever any clocks say.
     ///
-    /// Age goes by the timestamp, as in Kafka, within two bounds that go by the arrival. An old timestamp
-    /// shortens the stay only down to the grace period, and not at all while no date is agreed. A timestamp in
-    /// the future lengthens it only by as much as the topic allows a timestamp to be ahead.
+    /// They must have been stored for that long. A timestamp in the future lengthens their stay, but only by as much as the
+    /// topic allows a timestamp to be ahead.
     pub fn time_until(self, age: Duration, retention: &Retention, time: ClusterTime) -> Duration {
         let is_dated = self.timestamp >= 0;
-        let shortest_stay =
-            if is_dated && !self.has_undated && time.agreed { age.min(retention.grace) } else { age };
+        let shortest_stay = match retention.grace {
+            Some(grace) => age.saturating_sub(self.age_on_arrival()).max(grace.min(age)),
+            None => age,
+        };
         let longest_stay = age.saturating_add(retention.timestamp_lead);
         let by_timestamp = match is_dated {
             true => {
@@ -69,23 +70,16 @@ impl Vintage {
         };
         by_timestamp
             .max(shortest_stay.saturating_sub(time.since(self.arrived)))
-            .min(longest_stay.saturating_sub(time.uptime_since(self.arrived)))
+            .min(longest_stay.saturating_sub(time.since(self.arrived)))
     }
-}
 
-/// Whether a batch would keep a segment's much older records from expiring, as when a new copy is sent a whole log at once.
-///
-/// A client chooses its timestamps, so only those within the retention count, and they cut it into ten parts at most.
-pub(super) fn would_prolong(
-    segment: &Segment,
-    timestamp: i64,
-    arrived: ClusterTime,
-    retention: &Retention,
-) -> bool {
-    retention.max_age.filter(|_| retention.delete).is_some_and(|max_age| {
-        let span = retention.segment_age.max(max_age / 10);
-        arrived.since_date(timestamp) < max_age && segment.would_span(span, timestamp.min(arrived.unix_ms))
-    })
+    /// It is judged once, so that no later leap of the clocks adds to it.
+    fn age_on_arrival(self) -> Duration {
+        match self.timestamp >= 0 && !self.has_undated && self.arrived.agreed {
+            true => self.arrived.since_date(self.timestamp),
+            false => Duration::ZERO,
+        }
+    }
 }
 
 /// Where a log's start was last seen to be, and since when. It is `None` once that start has been acted on.
@@ -98,14 +92,6 @@ pub(super) struct Trimming {
 impl Log {
     pub fn cutoffs(&self) -> Cutoffs {
         Cutoffs { start: self.start(), purge: self.state.cleaning.purge_before }
-    }
-
-    /// Dates what happened while no date was agreed, so that from now on it also ages while the broker is down.
-    pub(crate) fn date_from(&mut self, time: ClusterTime) {
-        let State { segments, arrivals, cleaning, .. } = &mut self.state;
-        let of_segments =
-            segments.iter_mut().flat_map(|segment| [&mut segment.created, &mut segment.arrived]);
-        of_segments.chain(arrivals.times_mut()).chain(cleaning.times_mut()).for_each(|it| it.date_from(time));
     }
 
     /// Returns the start that retention allows now, and how long it is until age raises it further.

@@ -10,7 +10,6 @@ mod remains;
 mod scan;
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
@@ -93,7 +92,7 @@ pub(crate) struct Segment {
     pub max_timestamp: i64,
     /// Whether a batch [`is_undated`], so that `max_timestamp` does not say how old it is.
     pub has_undated: bool,
-    /// When its first batch was appended to this replica, and when its last was.
+    /// When its first batch was stored, here or where it was copied from, and when its last was. Neither is too early.
     pub created: ClusterTime,
     pub arrived: ClusterTime,
     pub index_points: u64,
@@ -102,9 +101,6 @@ pub(crate) struct Segment {
     pub open: bool,
     #[serde(skip)]
     last_point_at: u64,
-    /// Of its first batch that has one. It is known only while the segment is being written.
-    #[serde(skip)]
-    first_timestamp: Option<i64>,
 }
 
 impl Segment {
@@ -123,20 +119,12 @@ impl Segment {
             index_points: 0,
             open: true,
             last_point_at: 0,
-            first_timestamp: None,
         }
     }
 
     /// Wherever they lie.
     pub fn bytes(&self) -> u64 {
         self.size + self.shared.map_or(0, |shared| shared.bytes)
-    }
-
-    /// Whether it would span so much time, if it took a record with this timestamp.
-    pub fn would_span(&self, span: Duration, timestamp: i64) -> bool {
-        let spanned_ms =
-            self.first_timestamp.and_then(|first| u64::try_from(timestamp.saturating_sub(first)).ok());
-        spanned_ms.is_some_and(|ms| Duration::from_millis(ms) >= span)
     }
 
     /// Without the batches that end after `end`.
@@ -179,7 +167,6 @@ impl Segment {
         self.end = header.end_offset();
         self.least_batch_bytes += batch.len() as u64;
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
-        self.first_timestamp = self.first_timestamp.or(Some(header.max_timestamp()).filter(|&it| it >= 0));
         self.has_undated |= is_undated(header);
         if let Some(Spot { file, .. }) = spot {
             let Shared { first, last, bytes } =

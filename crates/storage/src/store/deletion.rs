@@ -5,7 +5,7 @@ use shoal_base::{Date, Now, Offset, PartitionId, Skip, Timekeeper};
 
 use super::Store;
 use crate::change::Change;
-use crate::log::Cutoffs;
+use crate::log::{Age, Cutoffs};
 
 /// A date that is further than this from what the last one led us to expect makes our timers wrong.
 const JUMP_MS: u64 = 1000;
@@ -15,12 +15,14 @@ impl Store {
         let expected = self.timekeeper.time(date.as_of);
         self.sweep.touched |=
             date.agreed != expected.agreed || date.unix_ms.abs_diff(expected.unix_ms) > JUMP_MS;
-        let (as_of, is_newly_agreed) = (date.as_of, date.agreed && !expected.agreed);
         self.timekeeper.set_date(date);
-        if is_newly_agreed {
-            let time = self.timekeeper.time(as_of);
-            self.logs.values_mut().for_each(|log| log.date_from(time));
-        }
+    }
+
+    /// The log's source has stored its records for so long. A crash may forget this of those that the log already holds.
+    pub fn learn_ages(&mut self, now: Now, id: PartitionId, ages: &[Age]) {
+        let time = self.timekeeper.time(now);
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.learn_ages(ages, time));
+        self.sweep.touched = true;
     }
 
     pub fn timekeeper(&self) -> &Timekeeper {
@@ -50,6 +52,7 @@ impl Store {
         let log = self.logs.get_mut(&id).expect("only open logs are continued");
         log.set_purge_cutoff(log.cutoffs().purge.min(log.end()));
         log.copy_from_clean(clean_before);
+        log.forget_announced_ages();
         let purged = if log.end() < purged { purged } else { log.purged().min(log.end()) };
         if purged != log.purged() {
             self.record(id, Change::Purged(purged));

@@ -146,7 +146,8 @@ impl Store {
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
     /// It stays in memory for a while, so it should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
-        let (committed, arrived) = (self.logs[&id].committed(), self.timekeeper.time(now));
+        let log = &self.logs[&id];
+        let (committed, arrived) = (log.committed(), log.arrival_of(&batch, self.timekeeper.time(now)));
         self.record(id, Change::Append { batch: Stored(batch), arrived, committed });
     }
 

@@ -42,8 +42,7 @@ impl Store {
             return;
         }
         let (time, refill) = (self.timekeeper.time(now), sweep.needy.is_empty());
-        // Producers are forgotten by the uptime alone. If a date could end a lap, a retry would be stored twice.
-        let uptime = Moment::START + Duration::from_millis(time.uptime_ms);
+        let uptime = Moment::START + Duration::from_millis(time.uptime_ms.cast_unsigned());
         let (mut next_in, mut lap_ends, mut wasted) = (None, None, None);
         for (&id, log) in &mut self.logs {
             let Some(retention) = log.retention else { continue };

@@ -113,12 +113,21 @@ impl Blow {
     }
 
     pub(super) async fn jump_clock(&mut self) {
+        self.jump_clocks(&[self.victim]).await;
+    }
+
+    /// As when their one time server is wrong.
+    pub(super) async fn jump_all_clocks(&mut self) {
+        self.jump_clocks(&self.sim.brokers()).await;
+    }
+
+    async fn jump_clocks(&mut self, brokers: &[BrokerId]) {
         let least_ms = self.dice.pick(&[100, 86_400_000]);
         let error_ms = self.dice.scale(least_ms, 30 * 86_400_000) as i64 * self.dice.pick(&[-1, 1]);
-        self.sim.set_wall_clock_error(self.victim, error_ms);
+        brokers.iter().for_each(|&broker| self.sim.set_wall_clock_error(broker, error_ms));
         self.hold().await;
         if self.dice.chance(0.3) {
-            self.sim.set_wall_clock_error(self.victim, 0);
+            brokers.iter().for_each(|&broker| self.sim.set_wall_clock_error(broker, 0));
         }
     }
 }

@@ -62,6 +62,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "metadata delayed" delay_metadata,
     1 "clock rate" skew_clock,
     3 "wall clock jump" jump_clock,
+    2 "all wall clocks jump" jump_all_clocks,
     2 "slow disk" slow_disk,
     2 "one kind of disk work crawls or hangs" delay_jobs,
     2 "hung disk" hang_disk,

@@ -15,8 +15,6 @@ use crate::TopicPartition;
 use crate::promise::broken;
 
 const KEYS: u32 = 24;
-/// A broker notes an arrival by the date that it last heard, which a slow answer or a slow clock makes lag.
-const LAG_OF_DATE_MS: i64 = 1500;
 
 impl RecordId {
     /// Low keys come often and high ones seldom, so some old values stay the last.
@@ -158,7 +156,7 @@ impl Ledger {
                     || self.after(partition, offset, term).any(|(it, _)| it.key() == lost.key());
                 let has_lived = self
                     .age_ms(record.sent_ms, term)
-                    .is_some_and(|ms| ms + LAG_OF_DATE_MS >= tombstone_life_ms);
+                    .is_some_and(|ms| ms >= tombstone_life_ms);
                 compacts
                     && self.has_aged(record, compaction_lag_ms, term)
                     && (record.padding.is_none() && has_lived || is_replaced())
@@ -200,7 +198,7 @@ impl Ledger {
     /// Whether an offset of this partition that was committed then may have expired.
     pub fn may_forget_commit(&self, partition: &TopicPartition, sent_ms: i64) -> bool {
         let allows = |term: &Term| {
-            self.age_ms(sent_ms, term).is_some_and(|ms| ms + LAG_OF_DATE_MS >= term.cleanup.offsets_life_ms)
+            self.age_ms(sent_ms, term).is_some_and(|ms| ms >= term.cleanup.offsets_life_ms)
         };
         self.terms.of(&partition.topic).iter().any(allows)
     }
@@ -212,7 +210,9 @@ impl Ledger {
     }
 
     fn has_aged(&self, record: &Written, ms: i64, term: &Term) -> bool {
-        let least = if record.is_backfill { ms.min(term.cleanup.grace_ms) - LAG_OF_DATE_MS } else { ms };
+        // Only if the operator has asked for it does a record count as old when it arrives.
+        let on_arrival_ms = if record.is_backfill { ms } else { self.clocks.greatest_lead_ms() };
+        let least = term.cleanup.grace_ms.map_or(ms, |grace_ms| (ms - on_arrival_ms).max(grace_ms.min(ms)));
         self.age_ms(record.sent_ms, term) >= Some(least)
     }
 
