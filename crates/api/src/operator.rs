@@ -58,6 +58,11 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
+            Ok(Question::Gone { broker }) => {
+                let broker = BrokerId(broker);
+                let since = image.broker(broker).map(|it| it.health.since).unwrap_or_default();
+                return change(api, call, vec![Admin::Gone { broker, since }]);
+            }
             Ok(Question::RetireAddress { ip }) => return change(api, call, vec![Admin::RetireAddress(ip)]),
             Ok(Question::AcknowledgeLosses { through }) => {
                 return change(api, call, vec![Admin::AcknowledgeLosses(through)]);

@@ -7,6 +7,7 @@
 //! All that safety rests on is in the image, and so are each broker's health and the waits that count from it. What
 //! the controller remembers besides only paces it, and a successor that starts from nothing is merely more patient.
 
+mod absentees;
 mod admin;
 mod brokers;
 mod budget;

@@ -1,5 +1,6 @@
 //! The state that a prefix of the metadata log builds.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,9 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
+    /// The brokers that are down, and for which no election waits. A snapshot has them at its end.
+    #[serde(skip)]
+    pub gone: BTreeSet<BrokerId>,
     /// A date that the brokers have lately believed, by which they notice a leap of all their clocks. A snapshot has it
     /// at its very end, which older ones lack.
     #[serde(skip)]
@@ -78,6 +82,10 @@ impl Image {
 
     pub fn is_live(&self, id: BrokerId) -> bool {
         self.broker(id).is_some_and(Broker::is_live)
+    }
+
+    pub fn is_gone(&self, id: BrokerId) -> bool {
+        self.gone.contains(&id)
     }
 
     pub fn disk_of(&self, id: BrokerId) -> Option<LogDisk> {
@@ -247,10 +255,14 @@ impl Image {
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
                 };
                 self.brokers.insert(id, Arc::new(broker));
+                self.gone.remove(&id);
                 delta.brokers.push(id);
             }
             Record::HealthChanged(id, health) => {
                 self.age = self.age.max(health.since);
+                if health.duty.is_live() {
+                    self.gone.remove(&id);
+                }
                 self.edit_broker(id, |broker| broker.health = *health);
                 delta.brokers.push(id);
             }
@@ -283,8 +295,10 @@ impl Image {
             Record::DiskContradicted(id) => self.edit_broker(id, |it| {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
+            Record::BrokerGone(id) => self.gone.extend(self.brokers.contains_key(&id).then_some(id)),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
+                self.gone.remove(&id);
                 delta.brokers.push(id);
             }
             Record::TopicCreated { id, uuid, name } => {

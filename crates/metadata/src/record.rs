@@ -75,4 +75,6 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
+    /// No election waits for this broker, which is down. That lapses as soon as it is live again.
+    BrokerGone(BrokerId),
 }

@@ -246,6 +246,12 @@ pub enum Admin {
         changes: BTreeMap<String, Option<String>>,
         edits: BTreeMap<String, ListEdit>,
     },
+    /// Go on without this broker, which is down, though it may hold what restarted brokers have forgotten.
+    Gone {
+        broker: BrokerId,
+        /// Of its [health](crate::BrokerHealth::since). It keeps a late request from excusing a later absence.
+        since: Duration,
+    },
 }
 
 /// The items are separated by commas.

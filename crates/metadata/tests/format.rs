@@ -109,6 +109,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DiskVouchedFor(broker),
         Record::DiskContradicted(broker),
         Record::DateRenewed(34),
+        Record::BrokerGone(broker),
     ]
 }
 

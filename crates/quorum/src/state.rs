@@ -78,18 +78,22 @@ struct Snapshot {
     state: State,
     #[serde(deserialize_with = "or_default")]
     date_ms: Option<i64>,
+    #[serde(deserialize_with = "or_default")]
+    gone: std::collections::BTreeSet<shoal_base::BrokerId>,
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Snapshot { state: self.clone(), date_ms: self.image.date_ms }.serialize(to)
+        Snapshot { state: self.clone(), date_ms: self.image.date_ms, gone: self.image.gone.clone() }
+            .serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, date_ms } = Snapshot::deserialize(from)?;
+        let Snapshot { mut state, date_ms, gone } = Snapshot::deserialize(from)?;
         state.image.date_ms = date_ms;
+        state.image.gone = gone;
         Ok(state)
     }
 }
@@ -222,9 +226,10 @@ mod tests {
     fn a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read() {
         let mut state = State::blank(ClusterId::default());
         let mut older = shoal_base::encode(&state);
-        assert_eq!(older.pop(), Some(0));
+        assert_eq!(older.split_off(older.len() - 2), [0, 0]);
         assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
         state.image.date_ms = Some(7);
+        state.image.gone.insert(BrokerId(3));
         assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 

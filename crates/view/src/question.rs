@@ -28,6 +28,10 @@ pub enum Question {
     RetireAddress {
         ip: std::net::IpAddr,
     },
+    /// Go on without this broker. It is refused with a retriable error for as long as the broker is live on record.
+    Gone {
+        broker: i32,
+    },
     /// Lead with what is left, though acknowledged writes may be missing.
     ForceLeaders {
         topic: String,

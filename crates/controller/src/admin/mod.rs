@@ -24,7 +24,7 @@ use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
 use crate::repair::{Room, Samples};
-use crate::{losses, words};
+use crate::{absentees, losses, words};
 
 type Answer<T = ()> = Result<T, Refusal>;
 
@@ -105,6 +105,7 @@ impl<'a> Desk<'a> {
                     .map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
+            Admin::Gone { broker, since } => absentees::give_up_on_request(draft, broker, since),
             Admin::RetireAddress(ip) => retire_address(draft, ip),
             Admin::SetCredential { user, hash, credential } => {
                 access::set_credential(draft, user, hash, credential)

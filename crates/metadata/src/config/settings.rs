@@ -23,6 +23,7 @@ pub struct Settings {
     pub longest_follower_lag: Duration,
     pub rebuild_bytes_per_second: u64,
     pub silent_voter_wait: Duration,
+    pub gone_after: Option<Duration>,
     pub rebuild_after: Duration,
     pub move_disk_percent: u64,
     pub balance_leaders: bool,
@@ -55,6 +56,7 @@ impl Default for Settings {
             longest_follower_lag: Duration::from_millis(2300),
             rebuild_bytes_per_second: 64 << 20,
             silent_voter_wait: Duration::MAX,
+            gone_after: None,
             rebuild_after: Duration::from_secs(300),
             move_disk_percent: 85,
             balance_leaders: true,
@@ -180,6 +182,20 @@ impl Settings {
                 limit(value).map(|wait| {
                     settings.silent_voter_wait = wait.map_or(Duration::MAX, Duration::from_millis)
                 })
+            },
+        },
+        // A wait gains a controller and leaders after a blackout from which a machine does not return, where
+        // there are otherwise none until an operator says `shoal gone`. It is off (-1) because that machine may
+        // only be late, and hold acknowledged records that the other disks have forgotten. Set it where nobody
+        // could give the command in time, and no disk is ever put back from a snapshot. See
+        // journal/absent-replicas.md.
+        ConfigKey {
+            name: "auto.gone.after.ms",
+            kind: Long,
+            default: "-1",
+            doc: "How long restarted brokers wait for an absent one before they go on as after `shoal gone`, or -1 for ever. What only that one still holds is then lost.",
+            set: |settings, value| {
+                limit(value).map(|wait| settings.gone_after = wait.map(Duration::from_millis))
             },
         },
         ConfigKey {

@@ -49,6 +49,8 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "unclean.record.skip.enable" | "unclean.topic.recreation.enable" | "confirmed.date.ms" => {
             return Some(key.default.to_owned());
         }
+        // A seed keeps the one that it began with, since that decides which faults it may have.
+        "auto.gone.after.ms" => return Some(key.default.to_owned()),
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
 
         "retention.ms" | "retention.bytes" if dice.chance(0.3) => return Some("-1".to_owned()),

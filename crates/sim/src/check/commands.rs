@@ -59,6 +59,7 @@ pub fn note_command(admin: &Admin) {
         Admin::Drain { cancel: false, .. } => mark!("operator: drains a broker"),
         Admin::Drain { cancel: true, .. } => mark!("operator: cancels a drain"),
         Admin::ElectUnvouched(..) => mark!("operator: forces a leader"),
+        Admin::Gone { .. } => mark!("operator: goes on without a broker"),
         Admin::Rehearse(_) => mark!("operator: only validates a request"),
         Admin::SetCredential { .. } => mark!("operator: changes a user"),
         Admin::AcknowledgeLosses(_) => mark!("operator: acknowledges losses"),

@@ -214,6 +214,19 @@ impl Sim {
         outcome(self.connect(self.any_broker()).call(&request, 2, secs(2)).await?.error_code)
     }
 
+    /// From now on the cluster goes on without an absent broker by itself, soon enough for the 15 s.
+    pub async fn go_unattended(&self) {
+        self.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
+    }
+
+    /// Asks a running broker once, as `shoal gone` does.
+    pub async fn say_gone(&self, broker: BrokerId) -> Result<(), Trouble> {
+        info!("* b{broker} is said to be gone");
+        let running = Vec::from_iter(self.all_but(&[broker]).into_iter().filter(|&it| self.is_up(it)));
+        let at = self.roll(|dice| dice.pick_any(running)).ok_or(Trouble::Lost(Lost::Closed))?;
+        self.ask_as_shoal(at, &format!(r#""ask":"gone","broker":{broker}"#)).await
+    }
+
     pub async fn limit_producer_state(&self, bytes: u64) {
         self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
     }
