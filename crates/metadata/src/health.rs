@@ -43,6 +43,11 @@ impl Duty {
         matches!(self, Self::Demoted(_) | Self::Slow(_))
     }
 
+    /// Whether it may be unable to say what it holds, so that an operator may give it up.
+    pub fn is_absent(self) -> bool {
+        !self.is_live() || self.is_demoted()
+    }
+
     /// What its peers found, if all that ails the broker is that it is slower than they are.
     pub fn lag(self) -> Option<Lag> {
         match self {

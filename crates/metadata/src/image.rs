@@ -53,7 +53,7 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
-    /// The brokers that are down, and for which no election waits. A snapshot has them at its end.
+    /// The absent brokers for which no election waits. A snapshot has them at its end.
     #[serde(skip)]
     pub gone: BTreeSet<BrokerId>,
     /// A date that the brokers have lately believed, by which they notice a leap of all their clocks. A snapshot has it
@@ -260,7 +260,7 @@ impl Image {
             }
             Record::HealthChanged(id, health) => {
                 self.age = self.age.max(health.since);
-                if health.duty.is_live() {
+                if !health.duty.is_absent() {
                     self.gone.remove(&id);
                 }
                 self.edit_broker(id, |broker| broker.health = *health);

@@ -75,6 +75,6 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
-    /// No election waits for this broker, which is down. That lapses as soon as it is live again.
+    /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
     BrokerGone(BrokerId),
 }

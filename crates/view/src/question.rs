@@ -28,7 +28,7 @@ pub enum Question {
     RetireAddress {
         ip: std::net::IpAddr,
     },
-    /// Go on without this broker. It is refused with a retriable error for as long as the broker is live on record.
+    /// Go on without this broker. It is refused with a retriable error for as long as the broker serves on record.
     Gone {
         broker: i32,
     },
