@@ -159,6 +159,7 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
+        kind 35: 5b364cbe
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);
