@@ -20,11 +20,6 @@ impl Cluster {
         self.block_on(self.client_of(broker).status_at(&client_address(broker))).ok()
     }
 
-    /// From now on the cluster goes on without an absent broker by itself, soon enough for the 15 s.
-    pub fn go_unattended(&self) {
-        self.run(self.running()[0], "settings set auto.gone.after.ms=3000");
-    }
-
     pub fn await_healthy(&self) {
         let is_healthy = |&id: &Broker| self.status_at(id).is_some_and(|it| it.health == Health::Healthy);
         wait_for("every broker says Healthy", || self.running().iter().all(is_healthy).then_some(()));
