@@ -75,4 +75,6 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// Only logs of format 8 have this. It changes nothing.
     DateRenewed(i64),
+    /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
+    BrokerGone(BrokerId),
 }

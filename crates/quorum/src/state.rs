@@ -78,17 +78,21 @@ struct Snapshot {
     state: State,
     #[serde(deserialize_with = "or_default")]
     date_ms: Option<i64>,
+    #[serde(deserialize_with = "or_default")]
+    gone: std::collections::BTreeSet<shoal_base::BrokerId>,
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Snapshot { state: self.clone(), date_ms: None }.serialize(to)
+        Snapshot { state: self.clone(), date_ms: None, gone: self.image.gone.clone() }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Ok(Snapshot::deserialize(from)?.state)
+        let Snapshot { mut state, gone, .. } = Snapshot::deserialize(from)?;
+        state.image.gone = gone;
+        Ok(state)
     }
 }
 
@@ -218,12 +222,14 @@ mod tests {
 
     #[test]
     fn a_snapshot_with_a_date_is_read_and_so_is_one_that_ends_before_it() {
-        let state = State::blank(ClusterId::default());
+        let mut state = State::blank(ClusterId::default());
         let mut older = shoal_base::encode(&state);
-        assert_eq!(older.pop(), Some(0));
+        assert_eq!(older.split_off(older.len() - 2), [0, 0]);
         assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
-        let dated = Snapshot { state: state.clone(), date_ms: Some(7) };
-        assert_eq!(unpack::<State>(&pack(&dated)).unwrap().image, state.image);
+        older.extend(shoal_base::encode(&Some(7_i64)));
+        assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
+        state.image.gone.insert(BrokerId(3));
+        assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 
     #[test]
