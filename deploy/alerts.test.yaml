@@ -169,7 +169,7 @@ tests:
         alertname: ShoalClocksDisputed
         exp_alerts:
           - exp_labels: { job: shoal, severity: warning }
-            exp_annotations: { summary: "No majority of the voters' clocks agree on the date, so retention by time runs late." }
+            exp_annotations: { summary: "No majority of the voters' clocks agree on the date, so timestamps may be wrong." }
 
   - name: a hook that fails is named until it has worked for a while
     interval: 1m

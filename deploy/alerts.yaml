@@ -146,7 +146,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "No majority of the voters' clocks agree on the date, so retention by time runs late."
+          summary: "No majority of the voters' clocks agree on the date, so timestamps may be wrong."
 
       - alert: ShoalFloatingIpFailing
         expr: increase(shoal_floating_ip_failures_total[5m]) > 0

@@ -21,7 +21,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
-- [deletion](deletion.md): the leader decides what goes, by a date that most clocks agree on.
+- [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
+- [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 

@@ -14,3 +14,5 @@ So records that are stamped meanwhile age that much early, and after an outage o
 **The tests.** `deletion::clocks_that_come_up_far_behind_and_apart_refuse_no_right_timestamp_and_their_return_deletes_nothing` was seen to fail without the fix. The case is `clocks-reset-apart`.
 
 **The cost.** If the date on record is itself ahead, so is LogAppendTime until the clocks agree and are confirmed.
+
+**Since then** the date on record has gone. [Nothing ages by a timestamp](running-time.md), and a run that has never seen three or more clocks agree refuses none. Both tests hold unchanged.

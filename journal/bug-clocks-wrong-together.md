@@ -1,10 +1,11 @@
 # clocks-wrong-together
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** If most voters' clocks are far ahead from a cluster's first start, or its first start at this version, records with right timestamps are deleted after `retention.grace.ms`. Later, clocks that step together by up to about an hour are believed, and so is a drift of 1%. So is a step of up to 70 minutes if a broker restarts before the clocks agree on it, as the case `leap-into-a-dispute` shows. Check the clocks before founding a cluster. `open_bugs::clocks_wrong_together` is expected to fail.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
+**The fix** is that [only running time permits deletion](running-time.md). The tests are `ages::clocks_wrong_together` and the case `leap-into-a-dispute`.
+The rest of this entry tells of the doubt about leaps, which narrowed the bug five times, never closed it, and has been deleted.
 
 It was first thought that no fix is possible. Retention goes by the date on which most voters' clocks agree. If they all jump 20 days ahead, every broker sees just what it would see after all the machines had been suspended for 20 days, when deleting is right.
 No message and no disk tells the two apart, so no rule by the date can keep the records in one case and delete them in the other.
@@ -15,7 +16,7 @@ it has been on its disk for `retention.grace.ms` of running time, or for its ret
 **That argument proved too much.** After a suspension deleting is right, but nothing demands it at once, and keeping a record longer loses nothing.
 The first fix made a running broker doubt a date that had leapt ahead of its monotonic clock by over an hour. That doubt ended with a restart, or once the leap had stood for as long as it leapt, and `shoal status` did not show it.
 
-## The fix
+## The earlier fix
 
 The doubt now belongs to the cluster (`crates/membership/src/leaps.rs`). The metadata keeps a date that was believed, which is renewed every ten minutes. Every broker carries it on by its monotonic clock, also one that has just
 started or has a new disk. Clocks that are over an hour beyond that, or over an hour before the date on record, are not taken for agreed.
@@ -44,7 +45,7 @@ the clocks are within ten minutes of the carried date. The case is `restart-ends
 whole retention, a rebuilt copy begins its wait anew, and committed offsets age anew with each coordinator. The same follows when clocks that were wrong at the founding are corrected, and if they were ahead, LogAppendTime stays ahead until then.
 Even an idle cluster writes one entry of metadata every ten minutes. There is a new record, a new request and a new field at the end of a snapshot.
 
-## Why the rest cannot be closed
+## Why no rule by the date could close the rest
 
 Found one cluster on day 20 with right clocks, and backfill it with records of day 0. Found another on day 0 with all clocks 20 days ahead, and write records with right timestamps. Every clock reading, message and disk is the same in both.
 Retention by timestamp, as Kafka has it, demands that the records go in the first, and P49 forbids it in the second. `retention.grace.ms` is the operator's choice between the two. For the same reason, clocks that are behind from the founding refuse right timestamps.

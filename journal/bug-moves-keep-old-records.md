@@ -15,3 +15,5 @@ those that have expired close none, and those in the future count as the present
 No test holds the rule for compaction. The case is `moves-keep-old-records`.
 
 **The cost.** A new copy, or a backfill, has up to eleven segments where it had one.
+
+**Since then** [leaders send their records' ages](running-time.md), and a copy's segments end where the original's do. That replaced the rule by timestamps.

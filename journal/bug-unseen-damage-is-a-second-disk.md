@@ -1,8 +1,8 @@
 # unseen-damage-is-a-second-disk
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -31,6 +31,15 @@ after each restart and each change of leader. Brokers have one more request to t
 **Why the rest has no fix.** Take two histories that differ only in a bit that flips on one disk after the last read of it, and before the other disk is lost. Nothing that a broker has seen differs, so the status
 is the same in both, however much it reads first. In one the wipe is safe, and in the other it destroys the last sound copy. A broker is not asked before a wipe, and cannot refuse it. Reading more often
 shortens that time, which the scrub leaves at about a day for 170 GB. A drain shortens it to the length of the move.
+
+| | Until the wipe | The wipe of B | What is left of the record |
+|---|---|---|---|
+| One history | Both copies are sound. | takes one of two sound copies | A's |
+| The other | A's bytes of it change, after A last read them. | takes the only sound copy | nothing, on any disk or in any memory |
+
+Every input of every broker is equal until the wipe, so every rule acts alike in both. After it, the second history has no input left that depends on the record's contents, so no rule can give them back.
+`a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm` plays both. It replaced `a_wipe_costs_nothing_while_no_damage_is_known`, which demanded the impossible of the second and was
+expected to fail. It demands the same of the first, and of the second an alarm and every other record.
 
 That shows that no broker can warn of the loss or prevent the wipe. It does not show that a single copy could not repair itself, which an independent check pointed out. Parity beside each batch would undo a bad bit, or a bad sector.
 But whatever a disk keeps of a record, damage to all of it leaves nothing, so parity moves the limit and does not remove it. It was not built. A batch's checksum alone could locate one flipped bit, but would take about one wrecked batch of a megabyte in 500

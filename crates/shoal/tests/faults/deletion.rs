@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::rig::{Broker, Cluster, OwnTopic, Setup, true_time_ms, under_load, wait_for, without_load};
+use crate::rig::{Broker, Cluster, OwnTopic, Setup, under_load, wait_for, without_load};
 
 const PURGES_SOON: &[(&str, &str)] =
     &[("cleanup.policy", "compact"), ("segment.ms", "500"), ("delete.retention.ms", "2000")];
@@ -101,30 +101,27 @@ fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
 fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
     without_load(3, |cluster| {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
-        // Brokers doubt a leap unless it is confirmed. The story begins ten days ago.
-        let go_to = |cluster: &Cluster, day: i64| {
-            let date_ms = true_time_ms() + (day - 10) * 86_400_000;
-            cluster.run(cluster.running()[0], &format!("settings set confirmed.date.ms={date_ms}"));
-            cluster
-                .everyone()
-                .into_iter()
-                .for_each(|broker| cluster.shift_clock(broker, (day - 10) * 86_400));
-            sleep(Duration::from_secs(5));
-        };
-        sleep(Duration::from_secs(3));
-        go_to(cluster, 0);
+        cluster.run(0, "topic create wide --partitions 100 --copies 1");
+        // These names have one hash, and so one partition.
+        let (group, neighbour) = ("Aa".repeat(250), "BB".repeat(250));
         let groups = |cluster: &Cluster, at| {
             let groups = cluster.block_on(cluster.client_of(at).groups(None)).ok()?;
             groups.unanswered.is_empty().then_some(groups.found)
         };
         let offsets = BTreeMap::from([("t".to_owned(), BTreeMap::from([(0, 1)]))]);
-        wait_for("it commits", || cluster.block_on(cluster.client_of(0).commit_offsets("g", &offsets)).ok());
+        wait_for("it commits", || cluster.block_on(cluster.client_of(0).commit_offsets(&group, &offsets)).ok());
         let absent = wait_for("the group is listed", || groups(cluster, 0)?.pop()).coordinator;
         cluster.stop(absent);
         let witness = cluster.running()[0];
-        wait_for("it is deleted", || cluster.block_on(cluster.client_of(witness).delete_group("g")).ok());
-        // The segment is closed and compacted after a week. The tombstone stays, since its leader is new.
-        [8, 10].into_iter().for_each(|day| go_to(cluster, day));
+        wait_for("it is deleted", || cluster.block_on(cluster.client_of(witness).delete_group(&group)).ok());
+        // Ten megabytes close the segment, which is then compacted. The tombstone stays, since its life has only begun.
+        let wide = BTreeMap::from([("wide".to_owned(), (0..100).map(|index| (index, 0)).collect())]);
+        let client = cluster.client_of(witness);
+        for _ in 0..200 {
+            wait_for("it commits", || cluster.block_on(client.commit_offsets(&neighbour, &wide)).ok());
+        }
+        wait_for("it is deleted", || cluster.block_on(client.delete_group(&neighbour)).ok());
+        sleep(Duration::from_secs(5));
 
         cluster.start(&[absent]);
         wait_for("it leads all that it did", || {

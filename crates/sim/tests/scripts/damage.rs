@@ -213,19 +213,26 @@ fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
     }
 }
 
-/// See `journal/bug-unseen-damage-is-a-second-disk.md`.
+/// The two histories of `journal/bug-unseen-damage-is-a-second-disk.md`. In the second no disk has the record any more.
 #[test]
-#[should_panic(expected = "the only sound copy was wiped")]
-fn a_wipe_costs_nothing_while_no_damage_is_known() {
-    apart(async |sim| {
-        let (partition, _) = on_disk(sim, &[A, B]).await;
-        flip(sim, A, 1000);
-        assert!(sim.damage_of(A, &partition).is_empty());
-        sim.wipe(B, &[Drive::Logs]);
-        sim.start(B);
-        sim.sleep(FAILOVER).await;
-        assert_eq!(sim.records_on_disk(B, &partition), 101, "the only sound copy was wiped");
-    });
+fn a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm() {
+    for has_rotted in [false, true] {
+        apart(async move |sim| {
+            let (partition, _) = on_disk(sim, &[A, B]).await;
+            if has_rotted {
+                flip(sim, A, 1000);
+            }
+            assert!(sim.damage_of(A, &partition).is_empty());
+            sim.wipe(B, &[Drive::Logs]);
+            sim.start(B);
+            if has_rotted {
+                await_alarm(sim).await;
+                assert_eq!(give_up(sim, &partition, A).await, 1);
+            }
+            sim.sleep(FAILOVER).await;
+            assert_eq!(sim.records_on_disk(B, &partition), 101 - i32::from(has_rotted));
+        });
+    }
 }
 
 async fn await_move(sim: &Sim, partition: &TopicPartition) {

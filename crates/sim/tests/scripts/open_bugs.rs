@@ -3,7 +3,7 @@
 
 use shoal_sim::{
     BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script,
-    script_from_nothing, secs,
+    secs,
 };
 
 use crate::cast::*;
