@@ -1,5 +1,9 @@
 //! The encoding of Shoal's own messages and files.
 
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Debug, thiserror::Error)]
@@ -22,11 +26,47 @@ pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Un
     Ok(value)
 }
 
-/// For a field that was added at the very end of a message or a frame: one that is older ends before it.
+/// For a field that was added at the very end of a frame: one that is older ends just before it. Only then is it the
+/// default. Bytes that are there must decode.
 pub fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
+    struct Last<T>(PhantomData<T>);
+
+    impl<'a, T: Deserialize<'a> + Default> Visitor<'a> for Last<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a field, or the end")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(self, mut one: A) -> Result<T, A::Error> {
+            // Postcard withholds the size of a sequence that has more elements than there are bytes left.
+            match one.size_hint() {
+                None => Ok(T::default()),
+                Some(_) => one.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self)),
+            }
+        }
+    }
+
+    from.deserialize_tuple(1, Last(PhantomData))
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_field_is_the_default_only_if_none_of_it_is_there() {
+        #[derive(Deserialize)]
+        struct Grown(u8, #[serde(deserialize_with = "or_default")] Option<u8>);
+
+        let read = |bytes: &[u8]| decode(bytes).ok().map(|Grown(first, last)| (first, last));
+        assert_eq!(read(&[5]), Some((5, None)));
+        assert_eq!(read(&[5, 1, 6]), Some((5, Some(6))));
+        assert_eq!(read(&[5, 1]), None, "cut short");
+        assert_eq!(read(&[5, 2, 6]), None, "no option");
+    }
 }

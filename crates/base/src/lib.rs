@@ -19,6 +19,7 @@ pub mod thresholds;
 mod time;
 mod token_bucket;
 mod verdict;
+mod version;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
@@ -38,6 +39,7 @@ pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
 pub use verdict::Verdict;
+pub use version::{Version, Versions};
 
 /// The checksum of Kafka's record batches, and of everything that Shoal stores.
 pub fn crc32c(bytes: &[u8]) -> u32 {

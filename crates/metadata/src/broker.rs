@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Versions};
 
 use crate::{BrokerHealth, LogDisk, SetAside, Unreadable};
 
@@ -93,6 +93,9 @@ pub struct Broker {
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
+    /// The cluster versions that its binary supports.
+    #[serde(skip)]
+    pub versions: Versions,
     pub refusals: Refusals,
     /// The other brokers have no room for its replicas. This outlasts restarts.
     pub is_irreplaceable: bool,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{
-    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, decode_next,
+    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version, decode_next,
 };
 use uuid::Uuid;
 
@@ -56,11 +56,22 @@ pub struct Image {
     /// at its very end, which older ones lack.
     #[serde(skip)]
     pub date_ms: Option<i64>,
+    /// The active cluster version.
+    #[serde(skip)]
+    pub version: Version,
 }
 
 impl Image {
     pub fn new(cluster: ClusterId) -> Self {
         Self { cluster, ..Self::default() }
+    }
+
+    /// An image's own encoding is frozen as it was in format 8. Each field since then, at any depth, is `#[serde(skip)]`,
+    /// and a snapshot ends with these records, which set them again. Applying one must change nothing else.
+    pub fn supplement(&self) -> Vec<Record> {
+        let mut records = vec![Record::VersionRaised(self.version)];
+        records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
+        records
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -242,6 +253,7 @@ impl Image {
                     set_aside,
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
+                    versions: Default::default(),
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -264,6 +276,8 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::VersionRaised(version) => self.version = version,
+            Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -75,4 +75,8 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
+    /// Brokers may store and send what this version has, and those that do not support it are refused.
+    VersionRaised(Version),
+    /// What the broker's present run supports.
+    VersionsReported(BrokerId, Versions),
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use expect_test::expect;
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
+use shoal_base::{
+    BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, Version, Versions, crc32c, decode, encode,
+};
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
     Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
@@ -109,6 +111,8 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DiskVouchedFor(broker),
         Record::DiskContradicted(broker),
         Record::DateRenewed(34),
+        Record::VersionRaised(Version(35)),
+        Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
     ]
 }
 
@@ -161,6 +165,18 @@ fn records_and_images_keep_their_bytes() {
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);
+}
+
+#[test]
+fn an_image_and_its_supplement_hold_all_that_records_have_said() {
+    let apply = |mut image: Image, record| {
+        image.apply(record, &mut Delta::default());
+        image
+    };
+    let image = one_of_each_kind().into_iter().fold(Image::default(), apply);
+    let mut frozen: Image = decode(&encode(&image)).unwrap();
+    frozen.date_ms = image.date_ms;
+    assert_eq!(image.supplement().into_iter().fold(frozen, apply), image);
 }
 
 /// An older broker exits on a kind that it does not know, so "Upgrades" says what a new one needs first.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shoal_base::{BrokerId, ClusterId, Threshold, or_default, threshold};
 use shoal_metadata::{Delta, Image, Record};
@@ -71,25 +71,32 @@ pub struct State {
     pub anchors: Anchors,
 }
 
-/// A snapshot of format 7 or earlier ends before the date.
+/// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement.
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
     #[serde(with = "State")]
     state: State,
     #[serde(deserialize_with = "or_default")]
     date_ms: Option<i64>,
+    /// Sets the fields that the state has gained since, which its own encoding skips.
+    #[serde(deserialize_with = "or_default")]
+    supplement: Vec<Change>,
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Snapshot { state: self.clone(), date_ms: self.image.date_ms }.serialize(to)
+        let supplement = vec![Change::Records(self.image.supplement())];
+        Snapshot { state: self.clone(), date_ms: self.image.date_ms, supplement }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, date_ms } = Snapshot::deserialize(from)?;
+        let Snapshot { mut state, date_ms, supplement } = Snapshot::deserialize(from)?;
         state.image.date_ms = date_ms;
+        for change in supplement {
+            state.change(change).map_err(|Unreadable| D::Error::custom("an impossible change"))?;
+        }
         Ok(state)
     }
 }
@@ -151,15 +158,23 @@ impl State {
                 Some((&RECORDS, records)) => {
                     self.image.apply_encoded(records, delta).map_err(|_| Unreadable)?
                 }
-                _ => match shoal_base::decode(&plain) {
-                    Ok(Change::Voters(voters)) if !voters.is_empty() => self.seat(voters),
-                    Ok(Change::Anchors(anchors)) => self.anchors = anchors,
-                    _ => return Err(Unreadable),
-                },
+                _ => self.change(shoal_base::decode(&plain).map_err(|_| Unreadable)?)?,
             }
         }
         self.image.index += 1;
         self.term = term;
+        Ok(())
+    }
+
+    fn change(&mut self, change: Change) -> Result<(), Unreadable> {
+        match change {
+            Change::Records(records) => {
+                records.into_iter().for_each(|record| self.image.apply(record, &mut Delta::default()))
+            }
+            Change::Voters(voters) if voters.is_empty() => return Err(Unreadable),
+            Change::Voters(voters) => self.seat(voters),
+            Change::Anchors(anchors) => self.anchors = anchors,
+        }
         Ok(())
     }
 
@@ -219,12 +234,15 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read() {
+    fn a_snapshot_may_end_where_older_formats_did_and_nowhere_else() {
         let mut state = State::blank(ClusterId::default());
-        let mut older = shoal_base::encode(&state);
-        assert_eq!(older.pop(), Some(0));
-        assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
-        state.image.date_ms = Some(7);
+        let whole = shoal_base::encode(&state);
+        let of_8 = whole.len() - shoal_base::encode(&vec![Change::Records(state.image.supplement())]).len();
+        for end in 0..whole.len() {
+            let read = shoal_base::decode::<State>(&whole[..end]).ok().map(|it| it.image);
+            assert_eq!(read, [of_8 - 1, of_8].contains(&end).then(|| state.image.clone()), "{end}");
+        }
+        (state.image.date_ms, state.image.version) = (Some(7), shoal_base::Version(10));
         assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 

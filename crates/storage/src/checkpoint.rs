@@ -6,7 +6,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, PartitionId, Undecodable, crc32c, decode_next};
+use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
 use crate::journal::Mark;
@@ -26,8 +26,9 @@ pub(crate) struct Checkpoint {
     pub producer_budget: u64,
     pub uptime_ms: u64,
     pub logs: Vec<(PartitionId, SavedLog)>,
-    /// Where known damage begins, beyond the first of each log. It follows the rest, since older checkpoints lack it.
-    #[serde(skip)]
+    /// Where known damage begins, beyond the first of each log. Older checkpoints end before it, as they do before any
+    /// field that is added below.
+    #[serde(deserialize_with = "or_default")]
     pub further_damage: Vec<(PartitionId, Offset)>,
 }
 
@@ -46,22 +47,12 @@ impl Checkpoint {
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![0; 8];
-        postcard::to_io(&(FORMAT, self, &self.further_damage), &mut bytes)
-            .expect("our own types always encode");
+        postcard::to_io(&(FORMAT, self), &mut bytes).expect("our own types always encode");
         let len = u32::try_from(bytes.len() - 8).expect("a checkpoint is far smaller than memory");
         bytes[4..8].copy_from_slice(&len.to_le_bytes());
         let checksum = crc32c(&bytes[4..]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
         bytes
-    }
-
-    /// Gives its format too.
-    fn decode(mut bytes: &[u8]) -> Result<(u8, Self), Undecodable> {
-        let (format, mut checkpoint): (_, Self) = decode_next(&mut bytes)?;
-        if !bytes.is_empty() {
-            checkpoint.further_damage = decode_next(&mut bytes)?;
-        }
-        Ok((format, checkpoint))
     }
 
     fn is_possible(&self) -> bool {
@@ -130,7 +121,7 @@ fn decode_copy(copy: usize, mut bytes: Vec<u8>) -> io::Result<Option<(Checkpoint
         return Ok(None);
     };
     bytes.truncate(len);
-    match Checkpoint::decode(&bytes[8..]) {
+    match decode::<(u8, Checkpoint)>(&bytes[8..]) {
         Ok((FORMAT, checkpoint)) if checkpoint.is_possible() => Ok(Some((checkpoint, bytes))),
         Ok((FORMAT, _)) => Err(io::Error::other("the checkpoint contradicts itself")),
         _ => Err(io::Error::other("the checkpoint was written by another version of Shoal")),

@@ -16,6 +16,11 @@ fn so_does_one_of_format_7() {
     is_read_as_before("format-7");
 }
 
+#[test]
+fn so_does_one_of_format_8() {
+    is_read_as_before("format-8");
+}
+
 fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);

@@ -1,0 +1,51 @@
+//! Cluster versions. One number covers all that brokers store and send to each other.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u8);
+
+impl Version {
+    /// Folders of formats 6 to 8 are older than cluster versions, and become this one when they are opened.
+    pub const FIRST: Self = Self(9);
+}
+
+/// The versions at which a binary can work, both included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl Versions {
+    /// Of this binary. The state machines are given theirs, so that tests can mix them.
+    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version(9) };
+
+    pub fn contains(self, version: Version) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+}
+
+/// That of metadata in which no raise is on record.
+impl Default for Version {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "{}", self.newest),
+            false => write!(f, "{} to {}", self.oldest, self.newest),
+        }
+    }
+}
