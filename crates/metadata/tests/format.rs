@@ -162,6 +162,8 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
+        kind 35: 89e04163
+        kind 36: 07446ee8
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);
