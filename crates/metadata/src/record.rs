@@ -75,6 +75,8 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
+    /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
+    BrokerGone(BrokerId),
     /// Brokers may store and send what this version has, and those that do not support it are refused.
     VersionRaised(Version),
     /// What the broker's present run supports.

@@ -111,6 +111,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DiskVouchedFor(broker),
         Record::DiskContradicted(broker),
         Record::DateRenewed(34),
+        Record::BrokerGone(broker),
         Record::VersionRaised(Version(35)),
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
     ]
@@ -162,8 +163,9 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
-        kind 35: 89e04163
-        kind 36: 07446ee8
+        kind 35: 5b364cbe
+        kind 36: f38d8826
+        kind 37: da01c450
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);
