@@ -111,7 +111,12 @@ impl Shard {
 
     fn save_clock(&mut self, world: &World) {
         if self.groups.values().any(Group::is_ageing) {
-            self.turn.records.push(world.time.unix_ms, "", Key::Clock, Some(&encode(&self.clock.at(world.time))));
+            self.turn.records.push(
+                world.time.unix_ms,
+                "",
+                Key::Clock,
+                Some(&encode(&self.clock.at(world.time))),
+            );
         }
     }
 

@@ -13,8 +13,12 @@ use shoal_base::ClusterTime;
 pub enum Since {
     /// Formats up to 8 have this and the next. Both count from the clock's beginning.
     NoDate,
-    Date { unix_ms: i64 },
-    Reading { ms: i64 },
+    Date {
+        unix_ms: i64,
+    },
+    Reading {
+        ms: i64,
+    },
 }
 
 impl Since {

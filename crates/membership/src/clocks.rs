@@ -146,14 +146,8 @@ impl Clocks {
             (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
             let slowest = self.answers.values().map(|&(_, _, took)| took).max().unwrap_or_default();
             self.lag_ms = slowest.as_millis() as i64;
-            let date = Date {
-                as_of: now,
-                unix_ms,
-                lag_ms: self.lag_ms,
-                agreed: true,
-                possible_ms,
-                pending: false,
-            };
+            let date =
+                Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: true, possible_ms, pending: false };
             return Comparison { date, state: judge(ahead_ms, recorded) };
         }
 

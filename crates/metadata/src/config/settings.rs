@@ -132,7 +132,9 @@ impl Settings {
             kind: Long,
             default: "-1",
             doc: "Unless this is -1, a record arrives as old as its timestamp says, as in Kafka, and may go once it has been stored this long.",
-            set: |settings, value| limit(value).map(|ms| settings.retention_grace = ms.map(Duration::from_millis)),
+            set: |settings, value| {
+                limit(value).map(|ms| settings.retention_grace = ms.map(Duration::from_millis))
+            },
         },
         ConfigKey {
             name: "auto.leader.rebalance.enable",

@@ -115,7 +115,8 @@ fn a_broker_that_is_on_its_own_deletes_nothing_by_its_clock() {
 }
 
 #[test]
-fn a_backfill_is_kept_until_a_grace_is_set_and_has_passed_and_then_goes_although_the_leaders_clock_is_behind() {
+fn a_backfill_is_kept_until_a_grace_is_set_and_has_passed_and_then_goes_although_the_leaders_clock_is_behind()
+{
     without_load(3, |cluster| {
         let topic = OwnTopic::create(cluster, "t", 3, &[]);
         let [leader, others @ ..] = topic.replicas::<3>(cluster);

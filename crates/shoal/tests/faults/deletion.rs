@@ -109,7 +109,9 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
             groups.unanswered.is_empty().then_some(groups.found)
         };
         let offsets = BTreeMap::from([("t".to_owned(), BTreeMap::from([(0, 1)]))]);
-        wait_for("it commits", || cluster.block_on(cluster.client_of(0).commit_offsets(&group, &offsets)).ok());
+        wait_for("it commits", || {
+            cluster.block_on(cluster.client_of(0).commit_offsets(&group, &offsets)).ok()
+        });
         let absent = wait_for("the group is listed", || groups(cluster, 0)?.pop()).coordinator;
         cluster.stop(absent);
         let witness = cluster.running()[0];

@@ -53,7 +53,9 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "auto.gone.after.ms" => return Some(key.default.to_owned()),
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
 
-        "retention.ms" | "retention.bytes" | "retention.grace.ms" if dice.chance(0.3) => return Some("-1".to_owned()),
+        "retention.ms" | "retention.bytes" | "retention.grace.ms" if dice.chance(0.3) => {
+            return Some("-1".to_owned());
+        }
         "retention.ms" | "min.compaction.lag.ms" | "delete.retention.ms" | "retention.grace.ms" => {
             let brief = dice.scale(50, 8000);
             dice.pick(&[0, brief, brief, brief, HOUR_MS])

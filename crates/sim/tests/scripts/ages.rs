@@ -25,7 +25,8 @@ fn clocks_wrong_together() {
         sim.sleep(secs(5)).await;
         let (partition, _) = written(sim, "t", &sim.brokers()).await;
         let is_kept = || start(sim, BrokerId(0), &partition) == Some(0);
-        sim.expect_throughout(secs(360), "clocks that were wrong from the founding delete nothing", is_kept).await;
+        sim.expect_throughout(secs(360), "clocks that were wrong from the founding delete nothing", is_kept)
+            .await;
     });
 }
 
@@ -41,7 +42,8 @@ fn nor_do_they_on_a_rebuilt_copy() {
         sim.settle().await;
         sim.expect(secs(120), "it leads again", || sim.leader_of(&partition) == Some(rebuilt)).await;
         producer.write().await;
-        sim.expect_throughout(secs(360), "nothing goes early", || start(sim, rebuilt, &partition) == Some(0)).await;
+        sim.expect_throughout(secs(360), "nothing goes early", || start(sim, rebuilt, &partition) == Some(0))
+            .await;
     });
 }
 

@@ -2,8 +2,7 @@
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
 use shoal_sim::{
-    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script,
-    secs,
+    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
 };
 
 use crate::cast::*;

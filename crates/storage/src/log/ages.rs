@@ -58,8 +58,10 @@ impl Log {
     /// For a follower that is about to be sent these offsets.
     pub fn ages_to_copy(&self, from: Offset, until: Offset, time: ClusterTime) -> Vec<Age> {
         let (segments, in_tail) = (self.segments(), self.state.arrivals.entries());
-        let age = |before, arrived, ends_segment| {
-            Age { before, ms: time.since(arrived).as_millis() as u64, ends_segment }
+        let age = |before, arrived, ends_segment| Age {
+            before,
+            ms: time.since(arrived).as_millis() as u64,
+            ends_segment,
         };
         let of_segments = segments[segments.partition_point(|it| it.end <= from)..].iter().map(|it| {
             // A follower that only lags must not begin a segment with each piece.
@@ -68,7 +70,10 @@ impl Log {
         let of_tail = in_tail[in_tail.partition_point(|it| it.0 <= from)..].iter();
         let mut reached = from;
         let is_needed = |age: &Age| std::mem::replace(&mut reached, age.before) < until;
-        of_segments.chain(of_tail.map(|&(end, arrived)| age(end, arrived, false))).take_while(is_needed).collect()
+        of_segments
+            .chain(of_tail.map(|&(end, arrived)| age(end, arrived, false)))
+            .take_while(is_needed)
+            .collect()
     }
 
     /// For a follower that holds the log this far.

@@ -12,7 +12,8 @@ const NOW_MS: i64 = 1000 * HOUR_MS;
 
 /// For how many minutes a record with this timestamp stays, under a retention of two hours.
 fn minutes_kept(timestamp: i64, is_date_agreed: bool, grace: Option<Duration>) -> u64 {
-    let mut rig = Rig::new(Retention { delete: true, grace, max_age: Some(Duration::from_hours(2)), ..keep_all() });
+    let mut rig =
+        Rig::new(Retention { delete: true, grace, max_age: Some(Duration::from_hours(2)), ..keep_all() });
     (rig.now.unix_ms, rig.is_date_agreed) = (NOW_MS, is_date_agreed);
     rig.settle();
     rig.store.append(rig.now, P, NewBatch::wrap(b"record", 1, timestamp, None).place(0, LeaderEpoch(0)));
@@ -43,7 +44,12 @@ fn with_a_grace_age_goes_by_the_timestamp_within_bounds_that_go_by_the_arrival()
 
 #[test]
 fn records_without_a_timestamp_stay_their_time_beside_one_from_a_backfill() {
-    let mut rig = Rig::new(Retention { delete: true, grace: GRACE, max_age: Some(Duration::from_hours(2)), ..keep_all() });
+    let mut rig = Rig::new(Retention {
+        delete: true,
+        grace: GRACE,
+        max_age: Some(Duration::from_hours(2)),
+        ..keep_all()
+    });
     rig.now.unix_ms = NOW_MS;
     rig.settle();
     for offset in 0..200 {
@@ -54,7 +60,10 @@ fn records_without_a_timestamp_stay_their_time_beside_one_from_a_backfill() {
     }
     rig.wait(60);
     let mut rig = rig.after_power_cut(0);
-    rig.lead(P, Retention { delete: true, grace: GRACE, max_age: Some(Duration::from_hours(2)), ..keep_all() });
+    rig.lead(
+        P,
+        Retention { delete: true, grace: GRACE, max_age: Some(Duration::from_hours(2)), ..keep_all() },
+    );
     rig.commit_all();
     rig.wait(110 * 60);
     assert_eq!(rig.log().start(), 0);

@@ -154,9 +154,7 @@ impl Ledger {
                 let Cleanup { compacts, compaction_lag_ms, tombstone_life_ms, .. } = term.cleanup;
                 let is_replaced =
                     || self.after(partition, offset, term).any(|(it, _)| it.key() == lost.key());
-                let has_lived = self
-                    .age_ms(record.sent_ms, term)
-                    .is_some_and(|ms| ms >= tombstone_life_ms);
+                let has_lived = self.age_ms(record.sent_ms, term).is_some_and(|ms| ms >= tombstone_life_ms);
                 compacts
                     && self.has_aged(record, compaction_lag_ms, term)
                     && (record.padding.is_none() && has_lived || is_replaced())
@@ -197,9 +195,8 @@ impl Ledger {
 
     /// Whether an offset of this partition that was committed then may have expired.
     pub fn may_forget_commit(&self, partition: &TopicPartition, sent_ms: i64) -> bool {
-        let allows = |term: &Term| {
-            self.age_ms(sent_ms, term).is_some_and(|ms| ms >= term.cleanup.offsets_life_ms)
-        };
+        let allows =
+            |term: &Term| self.age_ms(sent_ms, term).is_some_and(|ms| ms >= term.cleanup.offsets_life_ms);
         self.terms.of(&partition.topic).iter().any(allows)
     }
 
