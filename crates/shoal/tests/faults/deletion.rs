@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::rig::{Broker, Cluster, OwnTopic, Setup, under_load, wait_for, without_load};
+use crate::rig::{Broker, Cluster, OwnTopic, Setup, true_time_ms, under_load, wait_for, without_load};
 
 const PURGES_SOON: &[(&str, &str)] =
     &[("cleanup.policy", "compact"), ("segment.ms", "500"), ("delete.retention.ms", "2000")];
