@@ -14,6 +14,7 @@ from pathlib import Path
 from record import CLIENT_PORT, HTTP_PORT, PEER_PORT, RACKS
 
 EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
+SECRET = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret"}
 
 
 def shell(*words):
@@ -25,6 +26,7 @@ class Broker:
         self.run, self.recorder = run, recorder
         self.image, self.disk, self.copy, self.clock = (run.scratch / name for name in ("image", "disk", "copy", "clock"))
         self.data = self.disk / "data"
+        self.seeds = ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])
         self.process, self.outages, self.lock = None, 0, threading.RLock()
         self.disk.mkdir(parents=True)
         self.clock.write_bytes(bytes(8))
@@ -40,11 +42,16 @@ class Broker:
         run, host = self.run, self.run.hosts[self.run.id]
         command = [run.shoal, "broker", "--id", str(run.id), "--rack", f"rack{run.id % RACKS}", "--data-dir", self.data,
                    "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}", "--http", f"{host}:{HTTP_PORT}",
-                   "--join", ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])]
-        settings = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret", "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
+                   "--join", self.seeds]
+        settings = {**SECRET, "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
         self.recorder.note("start", broker=run.id)
         with open(run.out / f"broker{run.id}.log", "a") as log:
             self.process = subprocess.Popen(command, env={**os.environ, **settings}, stdout=log, stderr=log)
+
+    def found(self) -> None:
+        """A build from before `shoal init` refuses the command, and its brokers found the cluster by themselves."""
+        with open(self.run.out / "init.log", "a") as log:
+            subprocess.run([self.run.shoal, "init", "--join", self.seeds], env={**os.environ, **SECRET}, stdout=log, stderr=log)
 
     def revive(self):
         """What a service manager does, but a death that nobody asked for goes on the record."""

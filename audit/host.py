@@ -152,6 +152,8 @@ def main():
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     host.broker.start()
+    if host.run.id == 0:
+        host.broker.found()
     threading.Thread(target=host.follow_schedule, daemon=True).start()
     while time.time() < host.run.end + 300 and not stopped.is_set():
         host.note_busiest_thread()

@@ -88,6 +88,7 @@ def wiped_seed_has_a_shorter_list(cluster):
     join = lambda broker: ",".join(f"{host(seed)}:9093" for seed in range(1, broker + 1 if FAULT else 2))
     for cluster.size in (1, 2, 3):
         start(cluster, cluster.size, join=join(cluster.size))
+        cluster.size == 1 and cluster.found()
         assert cluster.healthy()
     cluster.create("t")
     assert cluster.write("t", ONE)

@@ -2,6 +2,7 @@
 #
 #   export SHOAL_CLUSTER_SECRET=$(openssl rand -hex 16)
 #   docker compose -f deploy/compose.yaml up -d
+#   docker compose -f deploy/compose.yaml exec broker1 shoal init    # only the first time
 #   docker compose -f deploy/compose.yaml exec broker1 shoal status
 #
 # Clients on the same Compose network connect to broker1:9092,broker2:9092,broker3:9092.

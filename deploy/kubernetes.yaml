@@ -2,6 +2,7 @@
 #
 #   kubectl create secret generic shoal --from-literal=SHOAL_CLUSTER_SECRET=$(openssl rand -hex 16)
 #   kubectl apply -f deploy/kubernetes.yaml
+#   kubectl exec shoal-0 -- shoal init    # by hand and only the first time, once that pod runs; none is ready before
 #   kubectl exec shoal-0 -- shoal status
 #
 # Clients in the cluster connect to shoal:9092. Before scaling down, `shoal drain` the highest ids.
@@ -34,7 +35,7 @@ metadata:
 spec:
   serviceName: shoal
   replicas: 3
-  # A cluster is founded only when every address of SHOAL_JOIN answers. Updates still go one pod at a time.
+  # `shoal init` founds a cluster only when every address of SHOAL_JOIN answers. Updates still go one pod at a time.
   podManagementPolicy: Parallel
   selector:
     matchLabels: { app: shoal }

@@ -1,8 +1,8 @@
 # seed-is-replaced
 
-**Status:** no fix possible. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. Pin the cluster's id with `SHOAL_CLUSTER_ID`. The case `members-learn-the-name-late` is expected to fail.
+**The fix.** [Founding is a command](founding.md), so an empty seed waits however late the members learn its address. The case `members-learn-the-name-late` holds. The rest of this page is from before, and its proof assumed that no such command was allowed.
 
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 

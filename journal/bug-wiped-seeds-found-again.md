@@ -1,8 +1,8 @@
 # wiped-seeds-found-again
 
-**Status:** no fix possible. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** Seeds that are all wiped, and cut off from every member, found a second cluster, whose clients see no old topic. Pin the cluster's id with `SHOAL_CLUSTER_ID`. `seeds_that_are_all_wiped_and_cut_off_found_no_second_cluster` is expected to fail.
+**The fix.** Seeds that were all wiped and cut off founded a second cluster. [Founding is now a command](founding.md). `seeds_that_are_all_wiped_and_cut_off_found_no_second_cluster` and the case `seeds-wait-for-init` hold. The rest of this page is from before, and its proof assumed that no such command was allowed.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from time import monotonic
 
 import probe
-from cluster import Broker, Cluster, each, on_host
+from cluster import Cluster, on_host
 from systems import CLIENT_PORT
 
 HERE = Path(__file__).resolve().parent
@@ -60,7 +60,7 @@ class LongRun:
 
     def form(self):
         self.cluster.build()
-        each(Broker.start, self.brokers)
+        self.cluster.found(self.brokers)
         for _ in range(600):
             time.sleep(0.1)
             with suppress(OSError):

@@ -76,7 +76,7 @@ class Story:
     def form(self):
         """Until the last broker to start lists them all."""
         began = monotonic()
-        each(Broker.start, self.brokers)
+        self.cluster.found(self.brokers)
         for when, answer, _ in self.answers(self.brokers[-1], "no cluster formed"):
             if probe.read_metadata(answer)[0] == len(self.brokers):
                 return round(when - began, 1)

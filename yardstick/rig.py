@@ -67,6 +67,11 @@ class Rig:
             command = systems.broker(self.system, node, f"rack{node % MACHINES}", host, self.hosts[:MACHINES], folder)
             with open(folder.with_suffix(".log"), "w") as log:
                 self.brokers.append(subprocess.Popen(pinned(self.cores[node], command), stdout=log, stderr=log))
+        try:
+            systems.found(self.system, self.hosts[:MACHINES])
+        except subprocess.CalledProcessError:
+            self.__exit__()
+            raise
         for _ in range(600):
             try:
                 if all(self.metadata(host)[0] == len(self.hosts) for host in self.hosts):

@@ -39,6 +39,8 @@ class BrokerMachine(Cluster):
     def play(self):
         try:
             each(Broker.start, self.brokers_here)
+            if self.me == self.seeds[0]:
+                systems.found(self.system, self.seeds)
             faults = self.plan.scenario.get("faults", [])
             with ThreadPoolExecutor(len(faults) + 1) as pool:
                 harms = pool.map(self.harm, faults)

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, earliest};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Endpoint, Registration};
+use shoal_node::quorum::{Step, next_step_of_init};
 use shoal_node::storage::Limits;
 use shoal_node::{
     Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataPlane,
@@ -166,7 +167,15 @@ impl<'a> Cluster<'a> {
     pub fn await_serving(&mut self, limit: Duration) {
         let end = self.now.at + limit;
         while self.now.at < end && !(0..self.len()).all(|broker| self.is_serving(broker)) {
+            self.run_init();
             self.pass(TICK);
+        }
+    }
+
+    fn run_init(&mut self) {
+        let reports = Vec::from_iter(self.brokers.iter().flatten().map(|broker| broker.control.report()));
+        if let Step::Tell(run, instruction) = next_step_of_init(&reports, reports.len() == self.len()) {
+            self.inputs.push_back((run.id.0 as usize, Input::Control(ControlInput::Operator(instruction))));
         }
     }
 

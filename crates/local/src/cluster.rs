@@ -46,9 +46,23 @@ impl LocalCluster {
         let mut cluster = Self { layout, locks, running: BTreeMap::new(), runtime };
         let all: Vec<_> = (0..cluster.layout.brokers).collect();
         cluster.revive(&all)?;
+        cluster.found()?;
         let formed = |view: &View| view.live_brokers() == all.len() && view.is_led_without(&[]);
         cluster.await_all("that the cluster has formed", TIME_TO_FORM, formed)?;
         Ok(cluster)
+    }
+
+    fn found(&mut self) -> Result<()> {
+        let (mut command, log) = (self.layout.founding()?, self.layout.folder.join("init.log"));
+        let mut init = Process::start(command.envs(self.locks.environment.clone()), log)?;
+        let deadline = Instant::now() + TIME_TO_FORM;
+        while init.exit_status().is_none() && Instant::now() < deadline {
+            self.check_alive()?;
+            sleep(POLL);
+        }
+        let has_founded = init.exit_status().is_some_and(|status| status.success());
+        ensure!(has_founded, "`shoal init` failed: {}", init.output().lines().next_back().unwrap_or_default());
+        Ok(())
     }
 
     pub fn layout(&self) -> &Layout {

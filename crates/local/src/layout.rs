@@ -80,6 +80,14 @@ impl Layout {
         Ok(command)
     }
 
+    /// It names every broker, so that it founds nothing if any of them has a cluster.
+    pub(crate) fn founding(&self) -> io::Result<Command> {
+        let all: Vec<_> = (0..self.brokers).map(|broker| self.peer_address(broker).to_string()).collect();
+        let mut command = Command::new(&self.program);
+        command.env("SHOAL_CLUSTER_SECRET", self.secret()?).args(["init", "--join", &all.join(",")]);
+        Ok(command)
+    }
+
     /// Makes the folder and its secret, unless an earlier run did.
     pub(crate) fn prepare(&self) -> Result<()> {
         let folder = self.folder.display();

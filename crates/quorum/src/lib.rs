@@ -1,6 +1,6 @@
 //! The metadata log: one order of decisions, which every broker applies.
 //!
-//! - `founding` gets a broker with an empty folder into a cluster, making one if there is none.
+//! - `founding` gets a broker with an empty folder into a cluster, or makes one on the word of an `operator`.
 //! - `consensus` is Raft among a few voters, with stricter counting for those that have restarted.
 //! - `spread` carries committed entries to everybody else, and to voters that have fallen behind.
 //! - `store` keeps a voter's log, and every broker's identity, on disk.
@@ -14,6 +14,7 @@ mod founding;
 mod log;
 mod member;
 mod message;
+mod operator;
 mod quorum;
 mod spread;
 mod state;
@@ -23,8 +24,8 @@ use std::net::SocketAddr;
 
 use shoal_base::{ClusterId, Sender};
 
-pub use founding::LOOK_UP_EVERY;
 pub use message::Message;
+pub use operator::{Instruction, Report, Situation, Step, next_step_of_init};
 pub use quorum::{Quorum, Read};
 pub use store::{Done, Job, StartError};
 

@@ -107,6 +107,10 @@ pub enum Body {
         /// The sender's metadata has the caller's id at the caller's address.
         knows_caller: bool,
     },
+    /// Answers the same call: the sender has no join list, and takes nobody in.
+    Alone {
+        dialed: SocketAddr,
+    },
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.

@@ -12,7 +12,7 @@ use crate::log::Position;
 use crate::member::Member;
 use crate::state::{Change, State};
 use crate::store::{self, Found, Identity, Stored, Writer};
-use crate::{Config, Done, JoinList, Message, Output, StartError};
+use crate::{Config, Done, Instruction, JoinList, Message, Output, Report, Situation, StartError};
 
 pub struct Quorum {
     config: Config,
@@ -108,16 +108,28 @@ impl Quorum {
 
     /// A sentence for the operator, while the broker cannot found, join or elect.
     pub fn waiting_for(&self) -> Option<String> {
-        let awaited = match &self.stage {
-            Stage::Outside(founding) => Some(founding.waiting_for(self.now)),
+        self.awaited().map(|awaited| format!("waiting for {awaited}"))
+    }
+
+    pub fn report(&self) -> Report {
+        let situation = match (&self.stage, self.cluster()) {
+            (Stage::Outside(founding), _) => founding.situation(),
+            (_, Some(cluster)) => Situation::Member(cluster),
+            (_, None) => Situation::Unready(self.awaited().unwrap_or_default()),
+        };
+        Report { run: self.config.me, situation }
+    }
+
+    fn awaited(&self) -> Option<String> {
+        match &self.stage {
+            Stage::Outside(founding) => Some(founding.waiting_for()),
             Stage::Storing(member) | Stage::Member(member) if member.consensus.writer.is_full() => {
                 Some("free space on the disk of its data folder".to_owned())
             }
             Stage::Storing(_) => Some("its disk to store the cluster's id".to_owned()),
             Stage::Member(member) => member.waiting_for(self.now),
             Stage::Failed(_) => None,
-        };
-        awaited.map(|awaited| format!("waiting for {awaited}"))
+        }
     }
 
     /// Whether our votes count in full, whoever counts them: our own synced log holds this run's committed registration.
@@ -166,8 +178,8 @@ impl Quorum {
         self.has_input = true;
         if let Stage::Outside(founding) = &mut self.stage {
             match their_cluster {
-                None => founding.handle(now.at, from, message.body, &mut self.outbox),
-                Some(cluster) if founding.accepts(now.at, from, cluster, &message.body) => {
+                None => founding.handle(from, message.body, &mut self.outbox),
+                Some(cluster) if founding.accepts(from, cluster, &message.body, &mut self.outbox) => {
                     self.enter(now.at, State::blank(cluster), Some(from))
                 }
                 Some(_) => {}
@@ -181,8 +193,15 @@ impl Quorum {
         }
     }
 
+    pub fn handle_instruction(&mut self, now: Now, instruction: Instruction) {
+        if let (Stage::Outside(founding), Instruction::Found(seeds)) = (&mut self.stage, instruction) {
+            self.has_input = true;
+            founding.handle_instruction(now.at, seeds);
+        }
+    }
+
     /// If the join list has host names, this comes before the first poll, and again whenever one of them changes.
-    pub fn handle_join_list(&mut self, now: Now, list: JoinList) {
+    pub fn handle_join_list(&mut self, list: JoinList) {
         assert!(
             !list.addresses.is_empty() || self.cluster().is_some(),
             "only a member starts without an address"
@@ -190,7 +209,7 @@ impl Quorum {
         self.has_input = true;
         self.config.join.clone_from(&list.addresses);
         match &mut self.stage {
-            Stage::Outside(founding) => founding.handle_join_list(now.at, list),
+            Stage::Outside(founding) => founding.handle_join_list(list),
             Stage::Storing(member) | Stage::Member(member) => member.handle_join_list(list),
             Stage::Failed(_) => {}
         }

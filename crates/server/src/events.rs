@@ -25,10 +25,11 @@ pub enum Source {
     Handshake,
     Channel,
     Client,
+    Operator,
 }
 
 impl Source {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Mail,
         Self::Signals,
         Self::Datagrams,
@@ -37,6 +38,7 @@ impl Source {
         Self::Handshake,
         Self::Channel,
         Self::Client,
+        Self::Operator,
     ];
 
     pub fn token(self, number: u64) -> Token {

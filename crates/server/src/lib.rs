@@ -32,9 +32,10 @@ mod start;
 mod workers;
 
 pub use certificates::TlsFiles;
-pub use control::Probe;
+pub use control::{Console, NoReport, Probe};
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use peer::Secret;
 pub use process::exit_soon;
+pub use shoal_node::quorum::{Instruction, Report, Step, next_step_of_init};
 pub use start::{Config, run};

@@ -8,13 +8,14 @@ use std::{io, thread};
 
 use shoal_metadata::Endpoint;
 use shoal_node::ControlInput;
-use shoal_node::quorum::{JoinList, LOOK_UP_EVERY};
+use shoal_node::quorum::JoinList;
 
 use crate::clock;
 use crate::complaint::Complaint;
 use crate::events::Mailbox;
 use crate::mail::ControlMail;
 
+const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A dead machine's name may vanish with it, so after this long a broker starts with the names that it has.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
@@ -115,7 +116,7 @@ fn wait_for(host: &str, complaint: &mut Complaint) {
 }
 
 /// Every broker must pick the same one of several addresses, and IPv4 sorts first.
-fn look_up(Endpoint { host, port }: &Endpoint) -> Option<SocketAddr> {
+pub fn look_up(Endpoint { host, port }: &Endpoint) -> Option<SocketAddr> {
     (host.as_str(), *port).to_socket_addrs().ok()?.min()
 }
 

@@ -21,6 +21,8 @@ pub enum ControlInput {
     Disk(shoal_quorum::Done),
     /// The names on the join list were looked up, for the first time or with another result.
     JoinList(shoal_quorum::JoinList),
+    /// From an operator's command, which is to be answered with [`ControlPlane::report`].
+    Operator(shoal_quorum::Instruction),
     /// The job for this floating address has ended, or failed for this reason.
     Address(IpAddr, Result<(), String>),
     LookedForAddress {
@@ -61,7 +63,8 @@ impl ControlPlane {
             ControlInput::LookedForAddress { is_on_this_machine } => {
                 self.addresses.handle_look(now.at, is_on_this_machine)
             }
-            ControlInput::JoinList(list) => self.quorum.handle_join_list(now, list),
+            ControlInput::JoinList(list) => self.quorum.handle_join_list(list),
+            ControlInput::Operator(instruction) => self.quorum.handle_instruction(now, instruction),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => {
                 self.life.note_request(&request);

@@ -144,6 +144,10 @@ impl ControlPlane {
         self.quorum.cluster()
     }
 
+    pub fn report(&self) -> quorum::Report {
+        self.quorum.report()
+    }
+
     pub fn image(&self) -> &Image {
         self.quorum.image()
     }

@@ -15,7 +15,6 @@ use shoal_metadata::Delta;
 use self::take_over::TakeOver;
 use self::witness::Witness;
 use crate::consensus::Consensus;
-use crate::founding::LISTEN;
 use crate::log::{Position, Run};
 use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
@@ -23,6 +22,8 @@ use crate::state::{State, Unreadable, is_readable, unpack};
 use crate::store::{Stored, Writer};
 use crate::{Config, JoinList, Output, listed};
 
+/// How long a restarted only voter gives later voters to call it.
+const LISTEN: Duration = Duration::from_secs(1);
 /// A poll that comes this late means that we were stalled ourselves.
 const OWN_STALL: Duration = Duration::from_millis(300);
 
@@ -115,6 +116,9 @@ impl Member {
         body: Body,
     ) -> Result<(), String> {
         match (body, cluster) {
+            (Body::Call { dialed, .. }, None) if self.stands_alone() => {
+                self.outbox.push((from.address, Body::Alone { dialed }))
+            }
             (Body::Call { dialed, .. }, None) => {
                 let knows_caller = self.state.address_of(from.id) == Some(from.address);
                 let join = self.calling.whole_list();
@@ -134,6 +138,11 @@ impl Member {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A broker without a join list founds a cluster whenever its folder is empty, so nobody may come to depend on it.
+    fn stands_alone(&self) -> bool {
+        self.calling.whole_list().is_empty() && self.unresolved.is_empty() && self.known().next().is_none()
     }
 
     /// A message from ourselves, under another name on the join list, or from a second process with our id.
@@ -171,7 +180,7 @@ impl Member {
         }
         let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
-            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } | Body::Founded { .. } => {}
+            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } | Body::Founded { .. } | Body::Alone { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { witnessed, .. } => {
                 self.hear_witness(from.id, witnessed);

@@ -9,7 +9,6 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Moment, Sender, earliest};
 
-use crate::founding::LISTEN;
 use crate::log::Position;
 use crate::message::Body;
 use crate::state::State;
@@ -17,6 +16,7 @@ use crate::state::State;
 /// The pause between calls is a quarter of the time spent asking so far, within these bounds.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const REMIND_EVERY: Duration = Duration::from_millis(400);
 /// In a larger cluster each member reminds the join addresses less often, so that they hear no more.
 const REMINDING_MEMBERS: u32 = 8;
 /// Remembered on disk beside the voters, in case all of those have gone when we next start.
@@ -123,7 +123,7 @@ impl Calling {
         true
     }
 
-    /// Seeds that were wiped know nobody, and would found a second cluster if nobody spoke to them.
+    /// Seeds that were wiped know nobody, and would never find their cluster if nobody spoke to them.
     pub fn remind(
         &mut self,
         now: Moment,
@@ -135,7 +135,7 @@ impl Calling {
             return;
         }
         let live = state.image.brokers().filter(|broker| broker.is_live()).count() as u32;
-        let pause = LISTEN * 2 / 5 * (live / REMINDING_MEMBERS).max(1);
+        let pause = REMIND_EVERY * (live / REMINDING_MEMBERS).max(1);
         self.next_reminder = now + self.rng.random_range(pause / 2..pause * 3 / 2);
         let body = |dialed| if self.has_met_member { Body::Beacon } else { Body::Call { dialed, witnessed } };
         out.extend(self.join.iter().map(|&address| (address, body(address))));

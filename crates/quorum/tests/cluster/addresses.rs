@@ -2,7 +2,6 @@
 
 use shoal_base::ClusterId;
 use shoal_disk::MemoryDisk;
-use shoal_quorum::LOOK_UP_EVERY;
 
 use crate::world::{World, id, ms};
 
@@ -23,7 +22,7 @@ fn a_seed_that_is_replaced_under_its_name_rejoins() {
     world.machines[4].join = vec![4];
     world.start(4);
     world.look_up(4, &[4], &[]);
-    world.run(LOOK_UP_EVERY);
+    world.run(ms(60_000));
     (1..4).for_each(|n| world.look_up(n, &[4], &[]));
     world.run(ms(10_000));
     assert_eq!(world.quorum(4).cluster(), cluster);
@@ -55,7 +54,7 @@ fn a_cluster_that_has_stopped_calling_keeps_nobody_from_founding() {
     }
     world.run(ms(3000));
     (1..4).for_each(|n| world.crash(n));
-    world.ledger = Default::default();
+    (world.ledger, world.init_at) = (Default::default(), Some(world.now));
     world.settle();
     assert_ne!(world.quorum(0).cluster(), cluster);
 }
@@ -105,13 +104,16 @@ fn a_pinned_broker_that_finds_no_member_names_the_pin() {
 
 /// Nothing that these seeds can see differs from the first start of a new cluster.
 #[test]
-#[should_panic(expected = "broker 0 has another image at index 1")]
 fn seeds_that_are_all_wiped_and_cut_off_found_no_second_cluster() {
-    let (mut world, _) = cluster_with_a_dead_seed(4);
+    let (mut world, cluster) = cluster_with_a_dead_seed(4);
     world.isolate(&[0]);
     world.run(ms(10));
     world.restart_with(0, MemoryDisk::new());
     world.run(ms(10_000));
+    assert_eq!(world.quorum(0).cluster(), None);
+    world.cuts.clear();
+    world.settle();
+    assert_eq!(world.quorum(0).cluster(), cluster);
 }
 
 #[test]

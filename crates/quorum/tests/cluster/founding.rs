@@ -1,10 +1,11 @@
 use shoal_base::ClusterId;
 use shoal_disk::MemoryDisk;
+use shoal_quorum::{Step, next_step_of_init};
 
 use crate::world::{World, address, id, ms};
 
 #[test]
-fn a_broker_without_a_join_list_is_a_cluster_of_one_that_others_can_join() {
+fn a_broker_without_a_join_list_is_a_cluster_of_one_that_others_can_join_once_it_has_one() {
     let mut world = World::new(1, 2, 0);
     world.start(0);
     world.until(ms(100), World::is_settled);
@@ -14,8 +15,53 @@ fn a_broker_without_a_join_list_is_a_cluster_of_one_that_others_can_join() {
     world.until(ms(100), World::is_settled);
     world.machines[1].join = vec![0];
     world.start(1);
+    world.run(ms(5000));
+    assert!(world.quorum(1).waiting_for().unwrap().contains("to be restarted with the same --join"));
+    world.machines[0].join = vec![0, 1];
+    world.start(0);
     world.settle();
     assert!(world.has_applied(1, decision));
+}
+
+fn seeds_without_a_command() -> World {
+    let mut world = World::new(1, 3, 3);
+    world.init_at = None;
+    world.start_all();
+    world.run(ms(60_000));
+    world
+}
+
+#[test]
+fn nothing_is_founded_until_the_command_comes() {
+    let mut world = seeds_without_a_command();
+    let command = format!("`shoal init --join {},{},{}`", address(0), address(1), address(2));
+    assert!(world.running().all(|(_, it)| it.quorum.waiting_for().unwrap().contains(&command)));
+    world.init_at = Some(world.now);
+    world.settle();
+    assert_eq!(world.step_of_init(), Step::Done(world.quorum(0).cluster().unwrap()));
+}
+
+#[test]
+fn a_command_that_was_held_up_founds_nothing_once_any_seed_has_restarted() {
+    for restarted in [None, Some(0), Some(1), Some(2)] {
+        let mut world = seeds_without_a_command();
+        let Step::Tell(_, late) = world.step_of_init() else { panic!("the seeds are ready") };
+        restarted.into_iter().for_each(|n| world.restart_with(n, MemoryDisk::new()));
+        world.run(ms(10));
+        (0..3).for_each(|n| world.with(n, |it, now| it.quorum.handle_instruction(now, late.clone())));
+        world.run(ms(5000));
+        assert!(world.running().all(|(_, it)| it.quorum.cluster().is_some() == restarted.is_none()));
+    }
+}
+
+#[test]
+fn the_command_refuses_part_of_the_list_and_a_seed_that_has_had_a_cluster() {
+    let mut world = seeds_without_a_command();
+    let refusal = next_step_of_init(&[world.quorum(0).report()], true);
+    assert!(matches!(refusal, Step::Refuse(why) if why.contains("whole list")));
+    world.machines[2].pinned = Some(ClusterId::default());
+    world.start(2);
+    assert!(matches!(world.step_of_init(), Step::Refuse(why) if why.contains("pinned")));
 }
 
 #[test]

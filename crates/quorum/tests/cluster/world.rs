@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, ClusterId, Incarnation, Moment, Now, Sender, decode, encode};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_metadata::Record;
-use shoal_quorum::{Config, JoinList, Output, Quorum, StartError};
+use shoal_quorum::{Config, JoinList, Output, Quorum, StartError, Step, next_step_of_init};
 
 use crate::ledger::{Ledger, last_decision};
 use crate::process::{Process, rack_of};
@@ -26,6 +26,10 @@ pub fn address(n: usize) -> SocketAddr {
 /// A second address of a machine, which is lower than every first one.
 fn alias(n: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 9_999 - n as u16))
+}
+
+fn machine_at(address: SocketAddr) -> usize {
+    usize::from(if address.port() < 10_000 { 9_999 - address.port() } else { address.port() - 10_000 })
 }
 
 pub fn id(n: usize) -> BrokerId {
@@ -79,6 +83,8 @@ pub struct World {
     pub has_memos: bool,
     /// More disks have forgotten than are allowed for, so the ledger is not kept.
     pub may_fork: bool,
+    /// When `shoal init` next asks the seeds of machine 0. It is run once, and ends when there is a cluster.
+    pub init_at: Option<Moment>,
     events: BTreeMap<(Moment, u64), (usize, Event)>,
     counter: u64,
 }
@@ -101,6 +107,7 @@ impl World {
             garbling: 0.0,
             has_memos: false,
             may_fork: false,
+            init_at: Some(Moment::START + ms(1000)),
             events: BTreeMap::new(),
             counter: 0,
         }
@@ -143,7 +150,7 @@ impl World {
     pub fn look_up(&mut self, n: usize, machines: &[usize], unresolved: &[&str]) {
         let addresses = machines.iter().copied().map(address).collect();
         let list = JoinList { addresses, unresolved: unresolved.iter().map(|&name| name.into()).collect() };
-        self.with(n, |process, now| process.quorum.handle_join_list(now, list));
+        self.with(n, |process, _| process.quorum.handle_join_list(list));
     }
 
     /// Also restarts.
@@ -282,6 +289,24 @@ impl World {
 
     pub fn run(&mut self, span: Duration) {
         let end = self.now + span;
+        while let Some(at) = self.init_at.filter(|at| *at <= end) {
+            self.run_until(at);
+            self.init_at = (!matches!(self.step_of_init(), Step::Done(_))).then_some(at + ms(50));
+            if let Step::Tell(run, instruction) = self.step_of_init() {
+                self.with(machine_at(run.address), |it, now| it.quorum.handle_instruction(now, instruction));
+            }
+        }
+        self.run_until(end);
+    }
+
+    pub fn step_of_init(&self) -> Step {
+        let seeds = BTreeSet::from_iter(self.machines[0].join.iter().copied().chain([0]));
+        let asked = self.running().filter(|(n, _)| seeds.contains(n));
+        let reports = Vec::from_iter(asked.map(|(_, it)| it.quorum.report()));
+        next_step_of_init(&reports, reports.len() == seeds.len())
+    }
+
+    fn run_until(&mut self, end: Moment) {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), (n, event)) = next.remove_entry();
             self.now = at;
@@ -367,7 +392,7 @@ impl World {
     }
 
     fn transmit(&mut self, from: usize, to: SocketAddr, event: impl Fn() -> Event) {
-        let to = usize::from(if to.port() < 10_000 { 9_999 - to.port() } else { to.port() - 10_000 });
+        let to = machine_at(to);
         if let Some(held) = self.held.get_mut(&(from, to)) {
             return held.push(event());
         }

@@ -5,6 +5,7 @@ mod datagrams;
 mod doorway;
 mod knocks;
 mod messenger;
+mod operators;
 mod peers;
 mod probes;
 mod reception;
@@ -20,6 +21,7 @@ use shoal_disk::Disk;
 use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
 use signal_hook_mio::v1_0::Signals;
 
+pub use self::operators::{Console, NoReport};
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::{Openness, Reception};
 use crate::clock::Stopwatch;
@@ -127,6 +129,7 @@ impl ControlLoop {
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
                 }
             }
+            self.peers.operators.answer(|| self.plane.report());
             self.peers.flush(now.at);
             let took = clock::moment() - began;
             if took >= LONG_TURN {

@@ -15,6 +15,7 @@ use super::datagrams::Datagrams;
 use super::doorway::{Doorway, Outcome, Proven, Trouble};
 use super::knocks::Knocks;
 use super::messenger::Messenger;
+use super::operators::Operators;
 use super::reception::{Openness, Reception};
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
@@ -38,6 +39,7 @@ impl PeerPort {
 
 pub struct Peers {
     pub reception: Reception,
+    pub operators: Operators,
     registry: Registry,
     listener: Listener,
     doorway: Doorway,
@@ -70,6 +72,7 @@ impl Peers {
                 reception.openness == Openness::Locked,
             ),
             reception,
+            operators: Operators::new(),
             registry: registry.try_clone()?,
             listener: port.tcp.listen(registry)?,
             datagrams: Datagrams::new(registry, port.udp, Postmarks::new(&secret, me.address))?,
@@ -91,6 +94,7 @@ impl Peers {
             Source::Knock => self.knocks.note(id, &mut self.inputs),
             Source::Handshake => self.doorway.note(&self.registry, id, event),
             Source::Channel => self.messenger.note(id, event),
+            Source::Operator => self.operators.note(id, event),
             Source::Mail | Source::Signals | Source::Client => {}
         }
     }
@@ -99,6 +103,7 @@ impl Peers {
         inputs.append(&mut self.inputs);
         self.datagrams.read(now, inputs);
         self.messenger.read(now, &mut self.scratch, inputs);
+        self.operators.read(&mut self.scratch, inputs);
         let alive = self.messenger.take_acknowledged_probes(now).into_iter();
         let unheard = alive.filter(|&address| self.knocks.is_unanswered(address));
         inputs.extend(unheard.map(|address| ControlInput::Knocked(address, Knock::Accepted)));
@@ -148,6 +153,7 @@ impl Peers {
             self.listener.deadline(),
             self.doorway.deadline(),
             self.messenger.deadline(),
+            self.operators.deadline(),
             self.datagrams.deadline(),
             self.knocks.deadline(),
         ])
@@ -189,18 +195,20 @@ impl Peers {
             (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
             (Lane::Data, Ok(channel)) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
             (Lane::Data, Err(_)) => self.data.send(DataMail::Input(DataInput::DialFailed(to))),
+            (Lane::Operator, _) => unreachable!("only a command dials that lane"),
         }
     }
 
     fn handle_accepted(&mut self, from: SocketAddr, result: Result<Proven, Trouble>) {
         match result {
             Ok(Proven { channel, lane, is_myself, checks_clients }) => {
-                if !is_myself {
+                if !is_myself && lane != Lane::Operator {
                     self.reception.handle_peer(checks_clients);
                 }
                 match lane {
                     Lane::Control => self.messenger.handle_accepted(&self.registry, channel),
                     Lane::Data => self.data.send(DataMail::Link(Box::new(channel), None)),
+                    Lane::Operator => self.operators.handle_accepted(&self.registry, channel),
                 }
             }
             Err(Trouble::Handshake(failure)) if self.rejected_them.is_due() => {

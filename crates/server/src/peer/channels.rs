@@ -138,6 +138,7 @@ pub enum Arrival {
 }
 
 pub struct Channels {
+    source: Source,
     max_frame_bytes: usize,
     open: FxHashMap<u64, Open>,
     /// Those that were closed while they were lent. Each is sent its last frames when it returns.
@@ -149,13 +150,18 @@ pub struct Channels {
 
 impl Channels {
     pub fn new(max_frame_bytes: usize) -> Self {
+        Self::of(Source::Channel, max_frame_bytes)
+    }
+
+    /// Two sets in one loop need a source each.
+    pub(crate) fn of(source: Source, max_frame_bytes: usize) -> Self {
         let (open, parting) = Default::default();
-        Self { max_frame_bytes, open, parting, last_id: 0, active: Vec::new() }
+        Self { source, max_frame_bytes, open, parting, last_id: 0, active: Vec::new() }
     }
 
     pub fn add(&mut self, registry: &Registry, mut channel: Channel) -> io::Result<u64> {
         self.last_id += 1;
-        channel.framed.stream.register(registry, Source::Channel.token(self.last_id))?;
+        channel.framed.stream.register(registry, self.source.token(self.last_id))?;
         channel.max_frame_bytes = self.max_frame_bytes;
         self.open.insert(self.last_id, Open { channel: Slot::new(channel), is_active: false });
         Ok(self.last_id)

@@ -36,6 +36,8 @@ const REJECTION: Tag = [0; TAG_BYTES];
 pub enum Lane {
     Control,
     Data,
+    /// The control thread too, but from a command and not from a broker.
+    Operator,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -190,7 +192,7 @@ impl Handshake {
         match self.side {
             Side::Dialler => self.prove_first(say),
             Side::Acceptor => {
-                let known = [Lane::Control, Lane::Data].into_iter().find(|&known| known as u8 == lane);
+                let known = [Lane::Control, Lane::Data, Lane::Operator].into_iter().find(|&known| known as u8 == lane);
                 self.lane = known.ok_or(Failure::Stranger)?;
             }
         }

@@ -44,7 +44,8 @@ pub struct Args {
     /// Where it takes other brokers, on both TCP and UDP.
     #[arg(long, env = "SHOAL_PEER_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9093", value_parser = endpoint)]
     peer_listen: Endpoint,
-    /// The peer addresses of a few brokers, the same list for all. Without it, this one is a cluster of its own.
+    /// The peer addresses of a few brokers, the same list for all. A new cluster then waits for `shoal init`.
+    /// Without it, this one is a cluster of its own, and takes no others in.
     #[arg(long, env = "SHOAL_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = endpoint)]
     join: Vec<Endpoint>,
     /// Where clients are told to connect, if not to --listen.
@@ -82,9 +83,9 @@ pub struct Args {
     /// Where it serves the dashboard, /metrics, /livez and /readyz. Without this, nowhere.
     #[arg(long, env = "SHOAL_HTTP", value_name = "HOST:PORT", value_parser = endpoint)]
     http: Option<Endpoint>,
-    // Gains that seeds which are all wiped and cut off found no second cluster; no gain was measured. It is
-    // off because a new cluster has no id yet, and a pinned broker founds none. Set it on every broker once
-    // `shoal status` shows the id. See journal/founding.md and journal/bug-wiped-seeds-found-again.md.
+    // Gains that a `shoal init` which is run by mistake on wiped seeds founds nothing; no gain was measured. It
+    // is off because a new cluster has no id yet. Set it where that command might be run again, or where
+    // clusters share a secret and addresses. See journal/founding.md.
     /// Belong to this cluster only, and never found a new one.
     #[arg(long, env = "SHOAL_CLUSTER_ID", value_name = "ID")]
     cluster_id: Option<uuid::Uuid>,
@@ -235,7 +236,7 @@ fn start_logging(level: LevelFilter, format: LogFormat) -> WorkerGuard {
     guard
 }
 
-fn secret() -> Option<Secret> {
+pub(super) fn secret() -> Option<Secret> {
     let words = env::var_os(SECRET).filter(|words| !words.is_empty())?;
     if words.len() < SHORT_SECRET_BYTES {
         tracing::warn!("{SECRET} is short enough to guess; make one with `openssl rand -hex 16`");
@@ -247,7 +248,7 @@ fn principal(text: &str) -> Result<String, &'static str> {
     text.trim().starts_with("User:").then(|| text.trim().into()).ok_or("write it as User:NAME")
 }
 
-fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
+pub(super) fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
     let parsed = text.trim().rsplit_once(':').and_then(|(host, port)| {
         let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
         let host = bracketed.or((!host.contains([':', '/', ' '])).then_some(host))?;

@@ -9,10 +9,12 @@ mod drain;
 mod events;
 mod force_leader;
 mod group;
+mod init;
 mod losses;
 mod produce;
 mod quota;
 mod retire_address;
+mod seeds;
 mod settings;
 mod status;
 mod topic;
@@ -28,6 +30,8 @@ use crate::print::Format;
 pub enum Command {
     /// Run one broker
     Broker(broker::Args),
+    /// Found a new cluster, once, on brokers that have just been started
+    Init(init::Args),
     /// Start nine brokers, kill a rack of them under load, and check that nothing was lost
     Demo(demo::Args),
     /// Run a whole cluster on this machine, until Ctrl-C
@@ -83,6 +87,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Broker(args) => broker::run(args),
+            Self::Init(args) => init::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Status(args) => status::run(args),

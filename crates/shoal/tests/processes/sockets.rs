@@ -25,6 +25,8 @@ fn a_cluster_on_ipv6_replicates_and_serves() {
         folder.start(&format!("broker{id}"), broker.env("SHOAL_CLUSTER_SECRET", "only for the test of IPv6"))
     });
     brokers.iter_mut().for_each(|broker| broker.prints("listening for clients"));
+    let mut init = shoal(&format!("init --join {join}"));
+    folder.start("init", init.env("SHOAL_CLUSTER_SECRET", "only for the test of IPv6")).succeeds();
 
     let story = "shoal status --wait 30 --expect 3 && shoal topic create trips --partitions 3 \
         && echo Hamburg | shoal produce trips && shoal consume trips";

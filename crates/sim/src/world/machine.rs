@@ -23,7 +23,7 @@ use super::{Cue, Drive, Floating, Plane, Starvation, World};
 use crate::promise::broken;
 use crate::trace::Stamp;
 
-const JOIN_LIST: usize = 3;
+pub(super) const JOIN_LIST: usize = 3;
 
 pub struct Machine {
     pub powered: bool,

@@ -7,6 +7,7 @@ mod clock;
 mod drives;
 mod machine;
 mod network;
+mod operator;
 mod ports;
 mod starvation;
 mod streams;
@@ -113,6 +114,7 @@ enum Event {
     DialTimeout(Socket),
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
+    Init,
     Inspect,
 }
 
@@ -140,6 +142,7 @@ impl World {
     pub fn new(setup: Setup) -> Self {
         let mut agenda = Agenda::new();
         agenda.add(INSPECT_EVERY, Event::Inspect);
+        agenda.add(operator::FIRST_TRY, Event::Init);
         Self {
             now: Duration::ZERO,
             skipped: Duration::ZERO,
@@ -207,6 +210,7 @@ impl World {
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::AddressJob(step) => self.advance_address_job(step),
+                Event::Init => self.run_init(),
                 Event::Inspect => {
                     self.check_trusted_replicas();
                     self.check_starts();

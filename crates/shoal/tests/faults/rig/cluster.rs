@@ -34,6 +34,10 @@ struct Machine {
     shim: Shim,
 }
 
+fn peer_address(id: Broker) -> String {
+    format!("{}:9093", address_of(id))
+}
+
 impl Cluster {
     pub(super) fn form(Setup { brokers, floating, disk_bytes, .. }: Setup) -> Self {
         let scratch = scratch_folder();
@@ -50,8 +54,19 @@ impl Cluster {
             runtime: runtime::Builder::new_current_thread().enable_all().build().unwrap(),
         };
         cluster.start(&cluster.everyone());
+        let init = cluster.with_seeds("init").output().unwrap();
+        assert!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr));
         cluster.await_members();
         cluster
+    }
+
+    /// A subcommand that takes the join list and the secret.
+    fn with_seeds(&self, subcommand: &str) -> Command {
+        let join: Vec<_> = (0..JOIN_LIST.min(self.machines.len() as Broker)).map(peer_address).collect();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
+        command.args([subcommand, "--join", &join.join(",")]);
+        command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
+        command
     }
 
     pub fn everyone(&self) -> Vec<Broker> {
@@ -90,16 +105,12 @@ impl Cluster {
 
     pub fn start_with(&mut self, id: Broker, flags: &[&str]) {
         note(format_args!("start {id} {flags:?}"));
-        let join_list = JOIN_LIST.min(self.machines.len() as Broker);
+        let mut command = self.with_seeds("broker");
         let Machine { process, host, disk, shim } = &mut self.machines[id as usize];
-        let peer_address = |id| format!("{}:9093", address_of(id));
-        let join: Vec<_> = (0..join_list).map(peer_address).collect();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
-        command.args(["broker", "--id", &id.to_string(), "--rack", &format!("rack{}", id % RACKS)]);
+        command.args(["--id", &id.to_string(), "--rack", &format!("rack{}", id % RACKS)]);
         command.args(["--listen", &client_address(id), "--peer-listen", &peer_address(id)]);
-        command.args(["--join", &join.join(",")]).arg("--data-dir").arg(disk.data()).args(flags);
+        command.arg("--data-dir").arg(disk.data()).args(flags);
         command.env("SHOAL_HTTP", http_address(id));
-        command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
         self.floating.iter().for_each(|floating| floating.configure(id, flags, &mut command));
         shim.preload(&mut command);
         system::send_to_network(&mut command, host.get_or_insert_with(|| self.network.plug_in(id)));

@@ -1,0 +1,84 @@
+//! What an operator's command says to brokers that serve no cluster yet, and how it chooses what to say.
+//!
+//! The command asks every broker for a [`Report`], takes the [`Step`] that follows from those, and repeats. An instruction
+//! names the runs that reported, so one that is held up does nothing to a broker that has restarted since.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{ClusterId, Sender};
+
+use crate::listed;
+
+/// Each is answered with a [`Report`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Instruction {
+    Report,
+    /// Found a cluster, if exactly these runs answer at your join addresses, and you are the first.
+    Found(Vec<Sender>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub run: Sender,
+    pub situation: Situation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Situation {
+    /// It knows of no cluster, and nor do these runs, which answer at all of its join addresses.
+    Empty { seeds: Vec<Sender> },
+    /// It waits for this, which may come by itself.
+    Unready(String),
+    /// It waits for this, and takes part in no founding.
+    Barred(String),
+    Member(ClusterId),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Step {
+    Done(ClusterId),
+    Tell(Sender, Instruction),
+    /// For the brokers that have not reported, or else for what this sentence says.
+    Wait(Option<String>),
+    Refuse(String),
+}
+
+/// What `shoal init` does next. `has_all` is whether every broker that it was given has reported.
+pub fn next_step_of_init(reports: &[Report], has_all: bool) -> Step {
+    let cluster_of = |it: &Report| if let Situation::Member(id) = it.situation { Some(id) } else { None };
+    match Vec::from_iter(BTreeSet::from_iter(reports.iter().filter_map(cluster_of)))[..] {
+        [] if has_all => {}
+        [] => return Step::Wait(None),
+        [cluster] => return Step::Done(cluster),
+        ref several => return Step::Refuse(format!("these brokers are of different clusters: {}", listed(several))),
+    }
+    let (mut awaited, mut founder) = (None, None::<&Vec<Sender>>);
+    for Report { run, situation } in reports {
+        let waits = |what| format!("broker {} at {} is waiting for {what}", run.id, run.address);
+        match situation {
+            Situation::Barred(what) => return Step::Refuse(waits(what)),
+            Situation::Unready(what) => awaited = awaited.or(Some(waits(what))),
+            Situation::Empty { seeds } => {
+                let is_left_out = |seed: &&Sender| reports.iter().all(|it| it.run.address != seed.address);
+                if let Some(seed) = seeds.iter().find(is_left_out) {
+                    return Step::Refuse(format!(
+                        "the --join of broker {} also names {}; give this command the brokers' whole list",
+                        run.id, seed.address
+                    ));
+                }
+                if seeds.first() == Some(run) && founder.is_none_or(|it| run.address < it[0].address) {
+                    founder = Some(seeds);
+                }
+            }
+            Situation::Member(_) => {}
+        }
+    }
+    match (awaited, founder) {
+        (Some(what), _) => Step::Wait(Some(what)),
+        (None, Some(seeds)) => Step::Tell(seeds[0], Instruction::Found(seeds.clone())),
+        (None, None) => Step::Wait(Some(
+            "the first of these brokers is not on its own --join; give them all the same list".to_owned(),
+        )),
+    }
+}
