@@ -1,5 +1,6 @@
 //! The state that a prefix of the metadata log builds.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{
-    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, decode_next,
+    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version, decode_next,
 };
 use uuid::Uuid;
 
@@ -52,15 +53,30 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
+    /// The absent brokers for which no election waits. A snapshot has them at its end.
+    #[serde(skip)]
+    pub gone: BTreeSet<BrokerId>,
     /// A date that the brokers have lately believed, by which they notice a leap of all their clocks. A snapshot has it
     /// at its very end, which older ones lack.
     #[serde(skip)]
     pub date_ms: Option<i64>,
+    /// The active cluster version.
+    #[serde(skip)]
+    pub version: Version,
 }
 
 impl Image {
     pub fn new(cluster: ClusterId) -> Self {
         Self { cluster, ..Self::default() }
+    }
+
+    /// An image's own encoding is frozen as it was in format 8. Each field since then, at any depth, is `#[serde(skip)]`,
+    /// and a snapshot ends with these records, which set them again. Applying one must change nothing else.
+    pub fn supplement(&self) -> Vec<Record> {
+        let mut records = vec![Record::VersionRaised(self.version)];
+        records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
+        records.extend(self.gone.iter().copied().map(Record::BrokerGone));
+        records
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -78,6 +94,10 @@ impl Image {
 
     pub fn is_live(&self, id: BrokerId) -> bool {
         self.broker(id).is_some_and(Broker::is_live)
+    }
+
+    pub fn is_gone(&self, id: BrokerId) -> bool {
+        self.gone.contains(&id)
     }
 
     pub fn disk_of(&self, id: BrokerId) -> Option<LogDisk> {
@@ -242,15 +262,20 @@ impl Image {
                     set_aside,
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
+                    versions: Default::default(),
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
                 };
                 self.brokers.insert(id, Arc::new(broker));
+                self.gone.remove(&id);
                 delta.brokers.push(id);
             }
             Record::HealthChanged(id, health) => {
                 self.age = self.age.max(health.since);
+                if !health.duty.is_absent() {
+                    self.gone.remove(&id);
+                }
                 self.edit_broker(id, |broker| broker.health = *health);
                 delta.brokers.push(id);
             }
@@ -264,6 +289,8 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::VersionRaised(version) => self.version = version,
+            Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
@@ -283,8 +310,10 @@ impl Image {
             Record::DiskContradicted(id) => self.edit_broker(id, |it| {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
+            Record::BrokerGone(id) => self.gone.extend(self.brokers.contains_key(&id).then_some(id)),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
+                self.gone.remove(&id);
                 delta.brokers.push(id);
             }
             Record::TopicCreated { id, uuid, name } => {
