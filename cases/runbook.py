@@ -99,6 +99,7 @@ def runbook_metadata_gone(cluster):
     cluster.end(1, 2, 3)
     for broker in (1, 2, 3):
         shutil.rmtree(cluster.data(broker) / "metadata"), sh(f"rm {cluster.data(broker)}/logs/id.cluster.*"), cluster.start(broker)
+    cluster.found()
     if not until(60, lambda: set_aside(cluster, 1) and status(cluster)["losses"]["open"]):
         return "nothing was set aside with an alarm"
     cluster.create("t"), time.sleep(5), cluster.cli("losses acknowledge")

@@ -52,7 +52,8 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    fn found(&mut self) -> Result<()> {
+    /// Runs `shoal init`, which [`Self::start`] does by itself.
+    pub fn found(&mut self) -> Result<()> {
         let (mut command, log) = (self.layout.founding()?, self.layout.folder.join("init.log"));
         let mut init = Process::start(command.envs(self.locks.environment.clone()), log)?;
         let deadline = Instant::now() + TIME_TO_FORM;

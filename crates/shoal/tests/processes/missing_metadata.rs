@@ -51,6 +51,7 @@ fn it_sets_its_logs_aside_once_an_operator_lets_it_found_a_new_cluster() {
     let data = cluster.layout().data_dir(0).display().to_string();
     cluster.shell(&format!("rm -r {data}/metadata {data}/logs/id.cluster.*"));
     cluster.revive(&[0]).unwrap();
+    cluster.found().unwrap();
     eventually("the alarm", || cluster.shell("shoal status || true").contains("1 loss alarm"));
     cluster.shell(&format!("shoal losses read {data}/logs/set-aside.*.t-0.*.committed | cmp - <({RECORDS})"));
 }
