@@ -62,7 +62,11 @@ impl LocalCluster {
             sleep(POLL);
         }
         let has_founded = init.exit_status().is_some_and(|status| status.success());
-        ensure!(has_founded, "`shoal init` failed: {}", init.output().lines().next_back().unwrap_or_default());
+        ensure!(
+            has_founded,
+            "`shoal init` failed: {}",
+            init.output().lines().next_back().unwrap_or_default()
+        );
         Ok(())
     }
 

@@ -27,7 +27,9 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Situation {
     /// It knows of no cluster, and nor do these runs, which answer at all of its join addresses.
-    Empty { seeds: Vec<Sender> },
+    Empty {
+        seeds: Vec<Sender>,
+    },
     /// It waits for this, which may come by itself.
     Unready(String),
     /// It waits for this, and takes part in no founding.
@@ -51,7 +53,9 @@ pub fn next_step_of_init(reports: &[Report], has_all: bool) -> Step {
         [] if has_all => {}
         [] => return Step::Wait(None),
         [cluster] => return Step::Done(cluster),
-        ref several => return Step::Refuse(format!("these brokers are of different clusters: {}", listed(several))),
+        ref several => {
+            return Step::Refuse(format!("these brokers are of different clusters: {}", listed(several)));
+        }
     }
     let (mut awaited, mut founder) = (None, None::<&Vec<Sender>>);
     for Report { run, situation } in reports {

@@ -180,7 +180,11 @@ impl Member {
         }
         let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
-            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } | Body::Founded { .. } | Body::Alone { .. } => {}
+            Body::Beacon
+            | Body::Unfounded { .. }
+            | Body::Foreign { .. }
+            | Body::Founded { .. }
+            | Body::Alone { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { witnessed, .. } => {
                 self.hear_witness(from.id, witnessed);

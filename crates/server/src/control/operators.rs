@@ -94,7 +94,9 @@ impl Console {
             Ok(Some(answer)) => {
                 decode(&answer).map_err(|_| NoReport::Rejected("it runs another version of Shoal".into()))
             }
-            Ok(None) => Err(NoReport::Absent("it hangs up; if it has --tls-peer-ca, pass a --tls-cert".into())),
+            Ok(None) => {
+                Err(NoReport::Absent("it hangs up; if it has --tls-peer-ca, pass a --tls-cert".into()))
+            }
             Err(Trouble::Handshake(failure)) => Err(NoReport::Rejected(failure.to_string())),
             Err(trouble) => Err(NoReport::Absent(trouble.to_string())),
         }

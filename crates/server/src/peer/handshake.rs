@@ -192,7 +192,9 @@ impl Handshake {
         match self.side {
             Side::Dialler => self.prove_first(say),
             Side::Acceptor => {
-                let known = [Lane::Control, Lane::Data, Lane::Operator].into_iter().find(|&known| known as u8 == lane);
+                let known = [Lane::Control, Lane::Data, Lane::Operator]
+                    .into_iter()
+                    .find(|&known| known as u8 == lane);
                 self.lane = known.ok_or(Failure::Stranger)?;
             }
         }

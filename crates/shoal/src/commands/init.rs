@@ -6,8 +6,10 @@ use super::seeds::{Outcome, Seeds};
 use crate::print;
 
 #[derive(clap::Args)]
-#[command(after_help = "Set SHOAL_CLUSTER_SECRET to the brokers' secret. Run this by hand, and never at every start: \
-                        brokers that have lost their disks look just like new ones.")]
+#[command(
+    after_help = "Set SHOAL_CLUSTER_SECRET to the brokers' secret. Run this by hand, and never at every start: \
+                        brokers that have lost their disks look just like new ones."
+)]
 pub struct Args {
     #[command(flatten)]
     seeds: Seeds,
