@@ -179,7 +179,6 @@ fn an_image_and_its_supplement_hold_all_that_records_have_said() {
     };
     let image = one_of_each_kind().into_iter().fold(Image::default(), apply);
     let mut frozen: Image = decode(&encode(&image)).unwrap();
-    frozen.date_ms = image.date_ms;
     assert_eq!(image.supplement().into_iter().fold(frozen, apply), image);
 }
 
