@@ -178,7 +178,7 @@ fn an_image_and_its_supplement_hold_all_that_records_have_said() {
         image
     };
     let image = one_of_each_kind().into_iter().fold(Image::default(), apply);
-    let mut frozen: Image = decode(&encode(&image)).unwrap();
+    let frozen: Image = decode(&encode(&image)).unwrap();
     assert_eq!(image.supplement().into_iter().fold(frozen, apply), image);
 }
 

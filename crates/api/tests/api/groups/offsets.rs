@@ -206,6 +206,7 @@ fn unused_offsets_expire_after_a_week_and_stay_gone() {
     let mut commit_and_wait = |offsets, days: i64| {
         cluster.ask(0, 9, &commit(offsets));
         cluster.now.unix_ms += days * 86_400_000;
+        cluster.now.at = cluster.now.at + Duration::from_hours(24 * days.cast_unsigned());
         // In steps that no broker takes for silence.
         for _ in 0..1300 {
             cluster.now.at = cluster.now.at + Duration::from_millis(500);
