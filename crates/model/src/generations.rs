@@ -137,7 +137,10 @@ impl Generations {
         steps.extend(possible.into_iter().filter_map(|(step, is_possible)| is_possible.then_some(step)));
         // A copy of the leader's own generation is asked first.
         let is_alone = state.logs.iter().filter(|it| it.is_in_sync).count() == 1;
-        if log.is_in_session && state.mends < self.mends && (is_current || is_alone || state.are_readers_stopped) {
+        if log.is_in_session
+            && state.mends < self.mends
+            && (is_current || is_alone || state.are_readers_stopped)
+        {
             steps.extend((0..log.end).map(|offset| Step::Mend { offset, from: at }));
         }
     }
@@ -175,14 +178,18 @@ impl Model for Generations {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let leader = &state.logs[state.leader];
-        let mut in_sync = (0..self.copies).filter(|&it| it != state.leader).map(|it| &state.logs[it]).filter(|it| it.is_in_sync);
+        let mut in_sync = (0..self.copies)
+            .filter(|&it| it != state.leader)
+            .map(|it| &state.logs[it])
+            .filter(|it| it.is_in_sync);
         if state.writes < self.writes && leader.end < OFFSETS && in_sync.clone().all(|it| it.is_in_session) {
             steps.push(Step::Write);
         }
         if state.skip.is_none() && self.skips > 0 {
             steps.extend((0..leader.end).filter(|&it| leader.holds[it]).map(|offset| Step::Skip { offset }));
         }
-        let may_fill = in_sync.all(|it| it.generation == leader.generation) || !self.keeps(Rule::SkipsWaitForTheIsr);
+        let may_fill =
+            in_sync.all(|it| it.generation == leader.generation) || !self.keeps(Rule::SkipsWaitForTheIsr);
         if state.are_readers_stopped && may_fill {
             steps.push(Step::Fill);
         }
@@ -215,7 +222,9 @@ impl Model for Generations {
             Step::Vouch(at) => state.logs[at].is_in_sync = true,
             Step::Open(at) => {
                 let log = &mut state.logs[at];
-                log.end = (0..log.end.min(leader.end)).take_while(|&it| log.epochs[it] == leader.epochs[it]).count();
+                log.end = (0..log.end.min(leader.end))
+                    .take_while(|&it| log.epochs[it] == leader.epochs[it])
+                    .count();
                 log.epochs[log.end..].fill(0);
                 log.holds[log.end..].fill(false);
                 if log.generation != leader.generation || !leader.has_written(log.basis) {
@@ -269,10 +278,13 @@ impl Model for Generations {
         vec![
             Property::always("every in-sync copy would serve the leader's value", |_, state: &State| {
                 let served = state.value_at(&state.logs[state.leader]);
-                state.are_readers_stopped || state.logs.iter().all(|it| !it.is_in_sync || state.value_at(it) == served)
+                state.are_readers_stopped
+                    || state.logs.iter().all(|it| !it.is_in_sync || state.value_at(it) == served)
             }),
             Property::always("no copy is outdated until something is given up", |_, state: &State| {
-                state.overrides > 0 || state.skip.is_some() || state.logs.iter().all(|it| it.generation == Some(Generation::default()))
+                state.overrides > 0
+                    || state.skip.is_some()
+                    || state.logs.iter().all(|it| it.generation == Some(Generation::default()))
             }),
         ]
     }
