@@ -7,6 +7,7 @@
 //! All that safety rests on is in the image, and so are each broker's health and the waits that count from it. What
 //! the controller remembers besides only paces it, and a successor that starts from nothing is merely more patient.
 
+mod absentees;
 mod admin;
 mod brokers;
 mod budget;
@@ -197,7 +198,7 @@ impl Controller {
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
-                Request::RenewDate { unix_ms, replaces } => clocks::renew_date(&mut draft, unix_ms, replaces),
+
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
                 Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),

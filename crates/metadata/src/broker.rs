@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Versions};
 
 use crate::{BrokerHealth, LogDisk, SetAside, Unreadable};
 
@@ -49,7 +49,7 @@ pub enum ClockState {
     },
     /// Enough voters answer, but no majority of them agrees on the date.
     Disputed,
-    /// It agrees with the others, but all are this far from the date that the cluster has carried on, and are not believed.
+    /// Only folders of format 8 have this. It means no more than `Right`.
     Leapt {
         ahead_ms: i64,
     },
@@ -93,6 +93,9 @@ pub struct Broker {
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
+    /// The cluster versions that its binary supports.
+    #[serde(skip)]
+    pub versions: Versions,
     pub refusals: Refusals,
     /// The other brokers have no room for its replicas. This outlasts restarts.
     pub is_irreplaceable: bool,

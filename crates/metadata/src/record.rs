@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -73,6 +73,12 @@ pub enum Record {
     DiskVouchedFor(BrokerId),
     /// A log that is in sync on record lacks committed records, so the broker's other logs may be old too.
     DiskContradicted(BrokerId),
-    /// It is this date, or later.
+    /// Only logs of format 8 have this. It changes nothing.
     DateRenewed(i64),
+    /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
+    BrokerGone(BrokerId),
+    /// Brokers may store and send what this version has, and those that do not support it are refused.
+    VersionRaised(Version),
+    /// What the broker's present run supports.
+    VersionsReported(BrokerId, Versions),
 }

@@ -79,11 +79,6 @@ pub enum Request {
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
-    /// It is this date, or later. `replaces` keeps a request that was delayed from setting the record back.
-    RenewDate {
-        unix_ms: i64,
-        replaces: Option<i64>,
-    },
 }
 
 impl Request {
@@ -100,7 +95,6 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
-            | Self::RenewDate { .. }
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,
@@ -245,6 +239,12 @@ pub enum Admin {
         topic: TopicId,
         changes: BTreeMap<String, Option<String>>,
         edits: BTreeMap<String, ListEdit>,
+    },
+    /// Go on without this broker, which is down, though it may hold what restarted brokers have forgotten.
+    Gone {
+        broker: BrokerId,
+        /// Of its [health](crate::BrokerHealth::since). It keeps a late request from excusing a later absence.
+        since: Duration,
     },
 }
 
