@@ -379,6 +379,9 @@ impl Image {
             Record::QuotasChanged(entity, rates) => self.quotas.set(*entity, rates),
             Record::Noted(event) => self.events.add(event),
             Record::LineageChanged(id, lineage) => {
+                if self.skips(id) != lineage.skips() {
+                    delta.note_change(id, true);
+                }
                 self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),

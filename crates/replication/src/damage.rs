@@ -16,6 +16,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::message::{Mending, Message, Session};
 use crate::patience::ASK_AGAIN;
+use crate::replacing::offer_for_replacement;
 use crate::review::Asks;
 use crate::role::Role;
 
@@ -187,8 +188,12 @@ impl Replicas {
                     (damage.turn + 1, MOST_DOUBLINGS.min(damage.late_answers + 1));
             }
             // Followers get the leader's empty batches as a patch.
-            let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
-            let given_up = if leads { cx.given_up_damage(id) } else { Vec::new() };
+            let leader = self
+                .roles
+                .get(&id)
+                .and_then(|role| if let Role::Leader(it) = role { Some(it) } else { None });
+            let may_fill = leader.is_some_and(|leader| leader.may_step_over_skips(cx));
+            let given_up = if may_fill { cx.given_up_damage(id) } else { Vec::new() };
             if !given_up.is_empty() {
                 cx.store.step_over(now, id, &given_up, true);
             }
@@ -196,7 +201,13 @@ impl Replicas {
             if !lost.is_empty() {
                 cx.store.step_over(now, id, &lost, false);
             }
-            let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            let mut sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            // A follower of another generation may have holes there, and so is the last resort.
+            let is_current =
+                |&(broker, _): &_| leader.is_some_and(|it| it.shares_generation_with(cx, broker));
+            if !damage.is_old(now) && sources.iter().any(is_current) {
+                sources.retain(is_current);
+            }
             if awaited >= MOST_AWAITED || sources.is_empty() {
                 continue;
             }
@@ -221,6 +232,7 @@ impl Replicas {
             }
             return;
         }
+        offer_for_replacement(cx, &mut self.wants, id, &said);
         let Some(damage) = self.damaged.get_mut(&id) else { return };
         (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
         let is_of_no_use = match said {
@@ -248,7 +260,10 @@ impl Replicas {
     /// Some or all of the log's damage is gone.
     pub(crate) fn handle_mended(&mut self, id: PartitionId) {
         match self.roles.get_mut(&id) {
-            Some(Role::Leader(leader)) => leader.feed_the_stranded(&mut self.cx),
+            Some(Role::Leader(leader)) => {
+                leader.review_generation(&mut self.cx);
+                leader.feed_the_stranded(&mut self.cx);
+            }
             Some(Role::Follower(follower)) => follower.review_damage(&mut self.cx),
             _ => {}
         }

@@ -6,9 +6,8 @@ use shoal_storage::{Certainty, Cutoffs, PastProducers};
 use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
-use crate::safekeeping::{
-    delete_before, has_missed_override, is_loss, may_cut, may_discard, may_restart, note_match,
-};
+use crate::replacing::become_outdated;
+use crate::safekeeping::{delete_before, may_cut, may_discard, may_restart, note_match};
 
 pub struct Follower {
     pub leader: BrokerId,
@@ -23,6 +22,8 @@ pub struct Follower {
     unfit_bytes: Option<usize>,
     /// The log needed mending, or had yet to be verified, when the session was opened.
     was_damaged: bool,
+    /// Or it was of another generation.
+    was_outdated: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
     /// How far the leader has asked us to compact in this session.
@@ -40,6 +41,7 @@ impl Follower {
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
+            was_outdated: false,
             is_beyond_mending: false,
             asked_clean: 0,
         };
@@ -67,7 +69,8 @@ impl Follower {
 
     /// Only a new session tells the leader whether it may vouch for us.
     pub fn review_damage(&mut self, cx: &mut Context) {
-        if self.was_damaged != cx.may_need_mending(self.session.partition) {
+        let id = self.session.partition;
+        if (self.was_damaged, self.was_outdated) != (cx.may_need_mending(id), cx.log(id).is_outdated()) {
             self.open_session(cx);
         }
     }
@@ -76,7 +79,8 @@ impl Follower {
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
         self.was_damaged = cx.may_need_mending(self.session.partition);
-        self.is_beyond_mending &= self.was_damaged;
+        self.was_outdated = cx.log(self.session.partition).is_outdated();
+        self.is_beyond_mending &= self.was_damaged && cx.log(self.session.partition).is_damaged();
         if self.is_beyond_mending {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
         } else {
@@ -113,21 +117,21 @@ impl Follower {
             purged,
             is_full,
             is_damaged: self.was_damaged,
+            provenance: log.provenance(),
         }
     }
 
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
         let is_done = match message {
-            // The override may have given up the records that left its gaps.
-            FromLeader::Begin { .. } if may_be_half_a_copy(cx, id) && has_missed_override(cx, id) => {
-                self.end_session(cx);
-                cx.links.send(
-                    self.leader,
-                    &Message::ToLeader(self.session, FromFollower::Leave(self.position(cx))),
-                );
-                start_over(cx, id)
+            FromLeader::Outdated { leader, has_your_basis, is_served } => {
+                become_outdated(cx, id, *leader, has_your_basis, is_served);
+                if self.was_outdated && cx.log(id).is_outdated() {
+                    return;
+                }
+                true
             }
+            FromLeader::Basis(source) => return cx.store.rest_on(id, *source),
             FromLeader::Begin { epoch_start, cutoffs, purged, clean_before } => {
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
@@ -178,10 +182,8 @@ impl Follower {
             return false;
         }
         let start = cx.log(id).start();
-        let leaves_holes = |to| cx.log(id).may_be_compacted_by(to) && is_loss(cx, id, to, comparable_from);
         mark!("replication: a follower cuts back its log");
         match shared {
-            Some(shared) if shared > start && leaves_holes(shared) => return start_over(cx, id),
             Some(shared) if shared >= start => cx.store.truncate(id, shared),
             _ if start == 0 => cx.store.truncate(id, 0),
             // The logs may part before our start, so neither it nor what we recall of earlier producers holds.
@@ -289,7 +291,7 @@ impl Follower {
         let Session { partition, epoch, .. } = self.session;
         let log = cx.log(partition);
         let end = log.end();
-        if self.epoch_start.is_none_or(|start| end < start) {
+        if self.epoch_start.is_none_or(|start| end < start) || log.is_outdated() && log.stamp().is_none() {
             return;
         }
         if log.stamp() != Some(epoch) {
@@ -307,23 +309,4 @@ fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
         cx.store.discard_damage(id);
     }
     may_discard
-}
-
-/// Whether the log was copied from a compacted one, and may end before the records that replaced what it lacks.
-fn may_be_half_a_copy(cx: &Context, id: PartitionId) -> bool {
-    let ours = cx.image.partition(id).and_then(|partition| partition.replica(cx.me.id));
-    let is_whole = ours.is_some_and(|it| it.is_in_sync() && it.missing_disk.is_none());
-    cx.log(id).was_sent_gaps() && (cx.log(id).stamp().is_none() || !is_whole)
-}
-
-/// For a compacted log that may lack records which the leader has, because the ones that replaced them are lost. Returns
-/// `false` if it must first be set aside, since nobody has read the leader's.
-fn start_over(cx: &mut Context, id: PartitionId) -> bool {
-    let may_start_over = cx.store.set_aside(id, 0, Certainty::Unconfirmed);
-    if may_start_over {
-        let (log, start) = (cx.log(id), cx.log(id).start());
-        let (epoch, past) = (log.epoch_at(start - 1), log.producers_before(start));
-        cx.store.restart_at(id, start, epoch, past);
-    }
-    may_start_over
 }

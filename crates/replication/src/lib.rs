@@ -30,6 +30,7 @@ mod link;
 mod message;
 mod notice;
 mod patience;
+mod replacing;
 mod replicas;
 mod review;
 mod role;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, PastProducers, Patch};
+use shoal_storage::{Age, Cutoffs, PastProducers, Patch, Provenance};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -106,6 +106,7 @@ pub struct Position {
     pub is_full: bool,
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +142,14 @@ pub enum FromLeader {
     Compact(Compaction),
     /// How long I have stored what you hold, or what follows.
     Ages(Vec<Age>),
+    /// The batches that follow may have been compacted.
+    Basis(Box<Provenance>),
+    /// Your log is not of my generation. Unless mine `is_served`, no reader has got past the skip for which that began.
+    Outdated {
+        leader: Box<Provenance>,
+        has_your_basis: bool,
+        is_served: bool,
+    },
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.

@@ -19,6 +19,7 @@ use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
+use crate::replacing::Wants;
 use crate::role::Role;
 use crate::stride::{Step, Stride};
 use crate::usage::UsageReporter;
@@ -30,6 +31,7 @@ pub struct Replicas {
     /// The brokers that hold copies of our partitions, in order.
     pub(crate) partners: Vec<BrokerId>,
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
+    pub(crate) wants: Wants,
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
@@ -90,6 +92,7 @@ impl Replicas {
             cx,
             partners: Vec::new(),
             damaged: BTreeMap::new(),
+            wants: Wants::new(),
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             expected_leftovers: BTreeSet::new(),

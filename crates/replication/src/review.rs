@@ -68,6 +68,7 @@ impl Replicas {
         !cx.watched.is_empty()
             || !cx.parked.is_empty()
             || !self.damaged.is_empty()
+            || cx.store.logs_being_replaced().next().is_some()
             || !self.verifications.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_echo()
@@ -93,6 +94,7 @@ impl Replicas {
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
         self.review_damage(&mut asks);
+        self.review_replacements();
         self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
         self.ask_for_echo(asks.needs_echo, outputs);

@@ -166,6 +166,7 @@ impl Replicas {
         let cx = &mut self.cx;
         if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
             leader.handle_metadata(cx, partition, &topic.config);
+            leader.review_generation(cx);
         }
     }
 

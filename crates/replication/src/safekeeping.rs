@@ -34,11 +34,6 @@ pub fn is_loss(cx: &Context, id: PartitionId, from: Offset, comparable_from: Off
     certainty(cx.log(id), lacking_from(cx, id, from, comparable_from)) == Certainty::Committed
 }
 
-/// Whether a leader has been forced since the log last agreed with one.
-pub fn has_missed_override(cx: &Context, id: PartitionId) -> bool {
-    cx.image.lineage(id).is_some_and(|lineage| lineage.has_override_after(cx.log(id).agreed_epoch()))
-}
-
 /// For the whole log, which the leader is believed to hold or to have deleted. Nobody has compared them.
 pub fn may_discard(cx: &mut Context, id: PartitionId) -> bool {
     may_discard_lacking(cx, id, Offset::MAX)

@@ -27,7 +27,9 @@ pub type Verifications = BTreeMap<PartitionId, Verification>;
 impl Context {
     /// Whether no leader may vouch for this log, since it lacks or may lack something that another copy has.
     pub fn may_need_mending(&self, id: PartitionId) -> bool {
-        self.needs_mending(id) || !self.store.is_sound(id) && self.is_arriving(id)
+        self.needs_mending(id)
+            || self.log(id).is_outdated()
+            || !self.store.is_sound(id) && self.is_arriving(id)
     }
 
     pub fn is_arriving(&self, id: PartitionId) -> bool {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{Label, PastProducers};
+use crate::log::{Label, PastProducers, Provenance};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -37,6 +37,7 @@ pub(crate) enum Change {
     Uptime(u64),
     /// Raises [`Log::promised`](crate::Log::promised).
     Promise(Offset),
+    Provenance(Box<Provenance>),
 }
 
 impl Change {

@@ -10,7 +10,7 @@ use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
 use crate::journal::Mark;
-use crate::log::SavedLog;
+use crate::log::{Provenance, SavedLog};
 use crate::lost;
 use crate::trouble::Trouble;
 
@@ -30,6 +30,9 @@ pub(crate) struct Checkpoint {
     /// field that is added below.
     #[serde(deserialize_with = "or_default")]
     pub further_damage: Vec<(PartitionId, Offset)>,
+    /// Of the logs that have been compacted, or are of a later generation than the first.
+    #[serde(deserialize_with = "or_default")]
+    pub provenances: Vec<(PartitionId, Provenance)>,
 }
 
 impl Checkpoint {
@@ -42,6 +45,7 @@ impl Checkpoint {
         uptime_ms: 0,
         logs: Vec::new(),
         further_damage: Vec::new(),
+        provenances: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

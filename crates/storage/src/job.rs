@@ -29,6 +29,7 @@ pub(crate) enum Work {
     Mend(Box<mend::Slice>),
     Probe(probe::Probe),
     Read(Box<reads::Load>),
+    Replace(Box<crate::replace::Step>),
     SetAside(Box<set_aside::Part>),
 }
 
@@ -42,6 +43,7 @@ impl Job {
             Work::Background(_)
             | Work::Compaction(_)
             | Work::Mend(_)
+            | Work::Replace(_)
             | Work::SetAside(_)
             | Work::Probe(_) => Lane::Background,
             Work::Read(_) => Lane::Read,
@@ -57,6 +59,7 @@ impl Job {
             Work::Mend(slice) => slice.run(disk),
             Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
+            Work::Replace(step) => step.run(disk),
             Work::SetAside(part) => part.run(disk),
         }
         Done(self)

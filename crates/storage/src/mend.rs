@@ -12,7 +12,7 @@ use shoal_disk::Disk;
 
 use crate::change::Stored;
 use crate::limits::Limits;
-use crate::log::Compacted;
+use crate::log::{Compacted, Provenance};
 use crate::segment::{Flaw, Scan, ScanError, Segment, keep_bytes};
 use crate::trouble::Trouble;
 
@@ -22,17 +22,22 @@ pub struct Patch {
     pub(crate) offsets: Range<Offset>,
     pub(crate) batches: Vec<Stored>,
     pub(crate) compacted: Compacted,
+    pub(crate) provenance: Provenance,
     /// It is our own word that nobody has these offsets. Its batches, if any, are empty ones.
     #[serde(skip)]
     pub(crate) is_hole: bool,
 }
 
 impl Patch {
-    /// Whether its batches are in order, and within its offsets. The first may begin before them.
-    pub(crate) fn is_possible(&self) -> bool {
+    /// Whether it covers the first of these offsets, with batches that are in order. The first may begin before them.
+    pub(crate) fn fits(&self, wanted: &Range<Offset>) -> bool {
+        let Range { start, end } = self.offsets;
         let headers = || self.batches.iter().map(|batch| batch.0.header());
-        headers().flat_map(|it| [it.base_offset(), it.end_offset()]).is_sorted()
-            && headers().all(|it| self.offsets.start < it.end_offset() && it.end_offset() <= self.offsets.end)
+        wanted.start == start
+            && start < end
+            && end <= wanted.end
+            && headers().flat_map(|it| [it.base_offset(), it.end_offset()]).is_sorted()
+            && headers().all(|it| start < it.end_offset() && it.end_offset() <= end)
     }
 }
 
@@ -46,6 +51,8 @@ pub(crate) struct Slice {
     pub until: Offset,
     /// Without one, the slice comes from the input.
     pub patch: Option<Vec<Batch>>,
+    /// The patch may lack records that are damaged here. So it is taken only in place of bad bytes, and those are kept.
+    pub may_lack_ours: bool,
     /// Whether damage at the cursor is to become a hole. Afterwards, whether it has.
     pub makes_hole: bool,
     /// The empty batches that fill that hole, up to `until`.
@@ -64,16 +71,21 @@ impl Slice {
 
     fn write(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
         let (mut batches, mut reached) = (Vec::new(), self.cursor);
-        match self.patch.take() {
-            Some(patch) => (batches, reached) = (patch, self.until),
-            None => match self.read(disk, &mut batches, &mut reached) {
+        if self.patch.is_none() || self.may_lack_ours {
+            match self.read(disk, &mut batches, &mut reached) {
                 Ok(()) => {}
                 Err(ScanError::Damaged(flaw)) => self.flaw = Some(flaw),
                 Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
-            },
+            }
         }
         // Bytes that the disk refuses to read may all be right, and cannot be kept.
-        self.makes_hole &= batches.is_empty() && self.flaw.as_ref().is_some_and(|flaw| flaw.error.is_none());
+        let bad_bytes = self.flaw.as_ref().filter(|flaw| batches.is_empty() && flaw.error.is_none());
+        if let Some(patch) = self.patch.take().filter(|_| !self.may_lack_ours || bad_bytes.is_some()) {
+            bad_bytes
+                .map_or(Ok(()), |flaw| keep_bytes(disk, self.input, flaw, &flaw.name_in(self.input.file)))?;
+            (batches, reached) = (patch, self.until);
+        }
+        self.makes_hole &= bad_bytes.is_some();
         if let Some(flaw) = self.flaw.as_ref().filter(|_| self.makes_hole) {
             let name = format!("{}.{}-{}.damaged", self.input.file.log_name(), self.cursor, flaw.offsets.end);
             keep_bytes(disk, self.input, flaw, &name)?;

@@ -156,10 +156,6 @@ impl Lineage {
         between.map(|(_, recovery)| recovery.parts_from()).chain(summed_up.map(|(_, from)| from)).min()
     }
 
-    pub fn has_override_after(&self, epoch: Option<LeaderEpoch>) -> bool {
-        self.after(epoch).any(|it| matches!(it, Recovery::Override { .. }))
-    }
-
     pub fn has_take_over_after(&self, epoch: Option<LeaderEpoch>) -> bool {
         self.after(epoch).any(Recovery::is_take_over)
     }
@@ -205,6 +201,10 @@ impl Lineage {
         self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));
     }
 
+    pub(crate) fn skips(&self) -> &[Skip] {
+        &self.skips
+    }
+
     pub fn has_removals(&self) -> bool {
         !self.removals.is_empty()
     }
@@ -237,6 +237,6 @@ impl Lineage {
 
 impl Image {
     pub fn skips(&self, id: PartitionId) -> &[Skip] {
-        self.lineage(id).map_or(&[], |lineage| &lineage.skips)
+        self.lineage(id).map_or(&[], Lineage::skips)
     }
 }

@@ -8,6 +8,7 @@
 mod confirm;
 mod deletion;
 mod drought;
+mod generations;
 mod in_sync;
 mod lease;
 mod overhang;

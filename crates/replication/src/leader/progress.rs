@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::Standing;
+use shoal_storage::Generation;
 
 use super::deletion::Deletions;
 use crate::message::Session;
@@ -98,6 +99,8 @@ pub struct Progress {
     /// It said so when it last opened a session. What it syncs meanwhile is a copy like any other, but we do not
     /// vouch for it.
     pub is_damaged: bool,
+    /// As of its last session. It opens another when this changes.
+    pub generation: Generation,
     /// The session in which it asked leave to cut its damaged log, until it opens another.
     pub would_cut: Option<Session>,
     /// `None` while it has no session.
@@ -121,6 +124,7 @@ impl Progress {
             feed: Feed::None,
             is_full,
             is_damaged: false,
+            generation: Generation::Outdated,
             would_cut: None,
             deletions: None,
             durability: Durability::default(),

@@ -69,6 +69,7 @@ impl Leader {
         match said {
             FromFollower::Follow(position) => match objection(cx.log(id), position) {
                 None => {
+                    self.compare_generations(cx, from, session, position.provenance);
                     self.begin_streaming(cx, from, session, position);
                     let (cutoffs, purged) = self.compare_deletions(cx, from, position);
                     let clean_before = cx.log(id).clean_before();
@@ -216,6 +217,10 @@ impl Leader {
         if let Some(until) = batches.last().map(|last| last.header().end_offset()) {
             let ages = cx.log(id).ages_to_copy(*sent, until, cx.store.timekeeper().time(cx.now));
             cx.links.send(to, &Message::ToFollower(*session, FromLeader::Ages(ages)));
+            let provenance = cx.log(id).provenance();
+            if *sent < provenance.whole_from() {
+                cx.links.send(to, &Message::ToFollower(*session, FromLeader::Basis(provenance.into())));
+            }
         }
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
         for batch in &batches {

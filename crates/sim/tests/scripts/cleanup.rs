@@ -110,13 +110,11 @@ fn a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_repl
         force_on(sim, &partition, Some(&backup)).await;
         assert_both_hold_the_backup(sim, &partition).await;
         let files = sim.image().broker(B).unwrap().set_aside.clone();
-        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 1));
+        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 0));
     });
 }
 
-/// See `journal/bug-cut-copy-keeps-its-holes.md`.
 #[test]
-#[should_panic(expected = "a copy was emptied although its leader cannot be read")]
 fn but_not_before_its_leader_has_been_read() {
     apart(async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;
@@ -132,6 +130,11 @@ fn but_not_before_its_leader_has_been_read() {
             sim.records_on_disk(B, &partition) > 0,
             "a copy was emptied although its leader cannot be read"
         );
+        // Nor may the leader be mended with the other's holes.
+        sim.sleep(secs(30)).await;
+        sim.stop_failing_reads(A);
+        sim.settle().await;
+        assert_both_hold_the_backup(sim, &partition).await;
     });
 }
 

@@ -547,9 +547,7 @@ fn a_record_that_was_given_up_replaces_no_value_in_any_copy() {
     give_up_a_value(false);
 }
 
-/// A known bug: `journal/bug-given-up-record-returns.md`.
 #[test]
-#[should_panic(expected = "the copies serve other values")]
 fn nor_in_one_that_was_compacted_before_the_record_was_given_up() {
     give_up_a_value(true);
 }

@@ -63,6 +63,13 @@ pub(crate) struct Compacted {
 }
 
 impl Compacted {
+    pub const OF_NOTHING: Self = Self { cleaned: Offset::MAX, purged: 0 };
+
+    /// No value is left that a tombstone before this offset has replaced.
+    pub fn clean_before(self) -> Offset {
+        self.cleaned.max(self.purged)
+    }
+
     /// What holds of this log once it has these offsets from another. `None` if a deleted key could come back.
     pub fn with(self, theirs: Self, offsets: Range<Offset>) -> Option<Self> {
         // The patch may hold values whose tombstones we have purged.
@@ -105,14 +112,11 @@ impl Log {
         self.purged().max(self.state.cleaning.gaps_before)
     }
 
-    /// Whether records from this offset on may have replaced earlier ones, here or in a log that it was copied from.
-    pub fn may_be_compacted_by(&self, from: Offset) -> bool {
-        self.clean_before() > from || self.was_sent_gaps()
-    }
-
-    /// Whether it was copied from a compacted log. The records that had replaced others there may lie beyond its end.
-    pub fn was_sent_gaps(&self) -> bool {
-        self.state.cleaning.gaps_before > self.start()
+    /// Formats up to 8 noted no basis. This is as much of it as their logs show.
+    pub(crate) fn infer_basis(&mut self) {
+        if self.provenance().whole_from() == 0 {
+            self.raise_basis(self.compacted().clean_before().max(self.state.cleaning.gaps_before));
+        }
     }
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
@@ -206,7 +210,8 @@ impl Log {
 
     /// Also closes the last segment if it is due. Copying `few_bytes` is always worth it.
     pub(crate) fn compaction_need(&mut self, time: ClusterTime, few_bytes: u64) -> Need {
-        let Some(retention) = self.retention.filter(|retention| retention.compact && !self.is_damaged())
+        let Some(retention) =
+            self.retention.filter(|retention| retention.compact && !self.is_damaged() && !self.is_outdated())
         else {
             return Need::Wait(None);
         };
@@ -286,7 +291,7 @@ impl Log {
         let ripe = self.ripe_segments(&retention, time);
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
         let is_any_young = inputs.iter().any(|input| !time_until_ripe(input, &retention, time).is_zero());
-        (!inputs.is_empty()).then(|| Plan {
+        (!inputs.is_empty() && self.generation().knows(&skips)).then(|| Plan {
             note_before: self.owed_until().filter(|_| is_any_young),
             inputs: inputs.to_vec(),
             start: self.start(),
@@ -304,7 +309,7 @@ impl Log {
 
     /// Closes the segment, so that all its batches can be copied to a file of their own.
     pub(crate) fn plan_copy(&mut self, file: FileId) -> Option<Plan> {
-        if self.segments().first()?.file == file {
+        if self.segments().first().filter(|_| !self.is_outdated())?.file == file {
             self.note_trimmed();
         }
         let segment = self.state.segments.iter_mut().find(|segment| segment.file == file)?;
@@ -349,6 +354,41 @@ impl Log {
         self.copied_clean = self.copied_clean.min(compacted.cleaned);
     }
 
+    /// Returns where the segment ends that has the record before this offset. That is the offset itself if none has.
+    pub(crate) fn close_segment_at(&mut self, offset: Offset) -> Offset {
+        let Some(segment) = self.state.segments.iter_mut().rfind(|it| it.base < offset) else {
+            return offset;
+        };
+        segment.open = false;
+        segment.end.max(offset)
+    }
+
+    /// Puts another log's batches in the place of all that this one has there, and returns the segments that had those.
+    pub(crate) fn replace_offsets(
+        &mut self,
+        offsets: Range<Offset>,
+        new: &[Segment],
+        theirs: Compacted,
+    ) -> Vec<Segment> {
+        let State { segments, cleaning, .. } = &mut self.state;
+        let [first, last] =
+            [offsets.start, offsets.end].map(|end| segments.partition_point(|it| it.end <= end));
+        assert!(
+            segments.get(last).is_none_or(|next| next.base >= offsets.end),
+            "a segment is replaced in part"
+        );
+        let still_purged = if cleaning.purged > offsets.end { cleaning.purged } else { 0 };
+        (cleaning.cleaned, cleaning.purged) =
+            (cleaning.cleaned.min(theirs.cleaned), still_purged.max(theirs.purged));
+        // Values may have come back, so their tombstones must live again.
+        (cleaning.tombstones, cleaning.purge_before) = (Vec::new(), cleaning.purged);
+        cleaning.gaps_before = cleaning.gaps_before.max(offsets.end);
+        self.copied_clean = self.copied_clean.min(theirs.cleaned);
+        self.tail.raise_start(offsets.end);
+        self.set_aside_from = None;
+        segments.splice(first..last, new.iter().copied()).collect()
+    }
+
     fn position_of(&self, plan: &Plan) -> usize {
         self.segments().iter().take_while(|segment| segment.file != plan.inputs[0].file).count()
     }
@@ -370,8 +410,10 @@ impl Log {
         let extent = |segment: &Segment| (segment.file, segment.end);
         let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
         // A mend changes how far the log is clean, so no pass runs beside one.
+        let is_compacted = self.retention.is_some_and(|retention| retention.compact);
         !self.is_damaged()
-            && (plan.keeps_all || self.retention.is_some_and(|retention| retention.compact))
+            && !self.is_outdated()
+            && (plan.keeps_all || is_compacted && self.generation().knows(&plan.skips))
             && plan.horizon <= self.state.cleaning.purge_before
             && held.map(extent).eq(plan.inputs.iter().map(extent))
     }
@@ -392,6 +434,7 @@ impl Log {
         mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
         cleaning.purged = cleaning.purged.max(pass.plan.horizon);
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
+        self.raise_basis(self.state.cleaning.cleaned);
         useless
     }
 }

@@ -6,6 +6,7 @@ mod cleaning;
 mod damage;
 mod epochs;
 mod evicted;
+mod generation;
 mod producer_ids;
 mod producers;
 mod retention;
@@ -23,6 +24,7 @@ use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
+pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
 use self::retention::Trimming;
@@ -79,6 +81,9 @@ struct State {
     first_damage: Option<Offset>,
     arrivals: Arrivals,
     cleaning: Cleaning,
+    /// A checkpoint has it at its end.
+    #[serde(skip)]
+    provenance: Provenance,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -258,6 +263,7 @@ impl Log {
             | Change::Commit(_)
             | Change::Purged(_)
             | Change::Promise(_)
+            | Change::Provenance(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -301,6 +307,10 @@ impl Log {
             }
             Change::Promise(before) => {
                 self.promise(*before);
+                Vec::new()
+            }
+            Change::Provenance(provenance) => {
+                self.state.provenance = **provenance;
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),

@@ -36,6 +36,13 @@ pub(crate) struct Flaw {
     pub error: Option<io::Error>,
 }
 
+impl Flaw {
+    /// For the file that keeps its bytes.
+    pub fn name_in(&self, file: super::FileId) -> String {
+        format!("{}.{}-{}.damaged", file.log_name(), self.offsets.start, self.offsets.end)
+    }
+}
+
 /// Whether an error of opening or reading says something about the file, and not about the process.
 pub(crate) fn blames_the_file(error: &io::Error) -> bool {
     const OUT_OF_DESCRIPTORS: [i32; 2] = [23, 24];

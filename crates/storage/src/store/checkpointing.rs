@@ -10,6 +10,7 @@ use crate::background::Garbage;
 use crate::checkpoint::Checkpoint;
 use crate::journal::Ticket;
 use crate::limits::Limits;
+use crate::log::Provenance;
 use crate::segment::Segment;
 
 const LONGEST_REST: Duration = Duration::from_millis(50);
@@ -153,6 +154,9 @@ impl Store {
             further_damage: (self.logs.iter())
                 .flat_map(|(&id, log)| log.damage().skip(1).map(move |it| (id, it.start)))
                 .take(MOST_FURTHER_DAMAGE)
+                .collect(),
+            provenances: (self.logs.iter().map(|(&id, log)| (id, log.provenance())))
+                .filter(|it| it.1 != Provenance::default())
                 .collect(),
         });
         if self.should_shrink_journal() {

@@ -11,7 +11,7 @@ use shoal_base::{Batch, Moment, NewBatch, Offset, PartitionId, earliest, mark};
 use super::{Lookup, Notice, Store};
 use crate::background::Garbage;
 use crate::change::Stored;
-use crate::log::{Compacted, Log};
+use crate::log::{Compacted, Generation, Log, Provenance};
 use crate::mend::{Patch, Slice};
 use crate::reads::Want;
 use crate::segment::{FileId, Flaw, Segment};
@@ -53,13 +53,38 @@ struct Mend {
     patch: Option<Patch>,
     /// What will hold of the log once it is mended.
     compacted: Compacted,
+    /// Likewise. It is outdated if a patch of another generation changes its holes.
+    provenance: Provenance,
+    /// What was known of the log when it began no longer holds.
+    is_called_off: bool,
     last_step: Moment,
     holes: Vec<Range<Offset>>,
-    /// Where a hole was last asked for. If the cursor is still there, none could be made.
+    /// Where a hole, or a patch that may have holes, was last tried. If the cursor is still there, that failed.
     hole_tried_at: Option<Offset>,
 }
 
-/// The two logs were purged of different tombstones, so a deleted key could come back.
+impl Mend {
+    /// For a patch that is about to be written. Returns whether it may lack records that only this log has had.
+    fn take_stock_of(&mut self, patch: &Patch, log: &Log) -> bool {
+        self.provenance = self.provenance.resting_on(patch.provenance);
+        if !changes_holes(log, patch) {
+            return false;
+        }
+        (self.provenance.generation, self.hole_tried_at) = (Generation::Outdated, Some(self.cursor));
+        patch.offsets.start < patch.provenance.whole_from()
+    }
+}
+
+/// A follower's patches are its leader's, whose holes it is to have anyway.
+fn changes_holes(log: &Log, patch: &Patch) -> bool {
+    log.leads
+        && !patch.is_hole
+        && !log.generation().is_shared_with(patch.provenance.generation)
+        && patch.offsets.start < log.provenance().resting_on(patch.provenance).whole_from()
+}
+
+/// The two logs were purged of different tombstones, so a deleted key could come back. Or the patch may lack what the disk
+/// only refuses to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unfitting;
 
@@ -68,16 +93,24 @@ impl Store {
     /// The log must hold the first.
     pub fn patch(&mut self, id: PartitionId, offsets: Range<Offset>) -> Lookup<Patch> {
         let (from, before) = (offsets.start, offsets.end.min(self.logs[&id].end()));
-        match self.read(id, from, before, self.limits.slice as usize) {
-            Lookup::Found(batches) => Lookup::Found(Patch {
-                offsets: from..batches.last().map_or(before, |last| last.header().end_offset()),
-                batches: batches.into_iter().map(Stored).collect(),
-                compacted: self.logs[&id].compacted(),
-                is_hole: false,
-            }),
-            Lookup::Loading => Lookup::Loading,
-            Lookup::Damaged => Lookup::Damaged,
-        }
+        let (until, batches) = match self.read(id, from, before, self.limits.slice as usize) {
+            Lookup::Found(batches) => {
+                (batches.last().map_or(before, |last| last.header().end_offset()), batches)
+            }
+            Lookup::Loading => return Lookup::Loading,
+            Lookup::Damaged => match self.logs[&id].damage().find(|it| it.end > from) {
+                // Only a gap lies before it.
+                Some(damage) if damage.start > from => (damage.start.min(before), Vec::new()),
+                _ => return Lookup::Damaged,
+            },
+        };
+        Lookup::Found(Patch {
+            offsets: from..until,
+            batches: batches.into_iter().map(Stored).collect(),
+            compacted: self.logs[&id].compacted(),
+            provenance: self.logs[&id].provenance(),
+            is_hole: false,
+        })
     }
 
     /// The offsets for which [`Store::mend`] would take a patch now.
@@ -100,8 +133,7 @@ impl Store {
     /// The caller must know that the patch comes from a log with the same history. One that is not wanted is ignored.
     pub fn mend(&mut self, now: Moment, id: PartitionId, patch: Patch) -> Result<(), Unfitting> {
         let Range { start: from, end: until } = patch.offsets;
-        let covers = |wanted: &Range<Offset>| wanted.start == from && from < until && until <= wanted.end;
-        if !self.wanted_patches(id).iter().any(covers) || !patch.is_possible() {
+        if !self.wanted_patches(id).iter().any(|wanted| patch.fits(wanted)) {
             return Ok(());
         }
         let (log, mends) = (&self.logs[&id], &mut self.mending.mends);
@@ -110,6 +142,9 @@ impl Store {
         let compacted =
             if patch.is_hole { ours } else { ours.with(patch.compacted, from..until).ok_or(Unfitting)? };
         if let Some(mend) = begun {
+            if changes_holes(log, &patch) && mend.hole_tried_at == Some(from) {
+                return Err(Unfitting);
+            }
             (mend.patch, mend.compacted, mend.last_step) = (Some(patch), compacted, now);
             return Ok(());
         }
@@ -122,6 +157,8 @@ impl Store {
             cursor,
             patch: Some(patch),
             compacted,
+            provenance: log.provenance(),
+            is_called_off: false,
             last_step: now,
             holes: Vec::new(),
             hole_tried_at: None,
@@ -144,7 +181,11 @@ impl Store {
             if !was_tried && (given_up || !log.damage_in(file).all(|it| is_lost(&it))) {
                 let (offsets, compacted) = (start..end.min(lost.end), log.compacted());
                 let batches = if given_up { fillers(log, offsets.clone()) } else { Vec::new() };
-                _ = self.mend(now, id, Patch { offsets, batches, compacted, is_hole: true });
+                _ = self.mend(
+                    now,
+                    id,
+                    Patch { offsets, batches, compacted, provenance: log.provenance(), is_hole: true },
+                );
             }
         }
     }
@@ -159,6 +200,15 @@ impl Store {
         self.mending.bad_reads.retain(|(of, known)| !(*of == id && overlap(known, offsets)));
     }
 
+    pub(super) fn call_off_mend(&mut self, id: PartitionId) {
+        self.mending.mends.iter_mut().for_each(|mend| mend.is_called_off |= mend.input.file.partition == id);
+    }
+
+    /// The log counts as mended once a checkpoint has freed this file.
+    pub(super) fn await_checkpoint(&mut self, freed: FileId) {
+        self.mending.unsaved.push(freed);
+    }
+
     pub(super) fn has_unsaved_mend(&self, id: PartitionId) -> bool {
         self.mending.unsaved.iter().any(|file| file.partition == id)
     }
@@ -169,7 +219,7 @@ impl Store {
         self.notices.extend(saved.map(|file| Notice::Mended(file.partition)));
     }
 
-    fn has_room_to_copy(&self, bytes: u64) -> bool {
+    pub(super) fn has_room_to_copy(&self, bytes: u64) -> bool {
         !self.is_full() && self.has_room_for(bytes + 4 * self.limits.slice)
     }
 
@@ -267,6 +317,7 @@ impl Store {
         let Some(log) = self.logs.get(&mend.input.file.partition) else { return false };
         log.segment(mend.input.file).is_some_and(|held| held.end == mend.input.end)
             && log.damage_in(mend.input.file).next().is_some()
+            && !mend.is_called_off
             && now < mend.last_step + PATIENCE
             && self.has_room_to_copy(mend.input.bytes().saturating_sub(mend.output.bytes()))
     }
@@ -279,6 +330,7 @@ impl Store {
         mend.patch.take_if(|patch| patch.offsets.end <= cursor);
         let due = mend.patch.take_if(|patch| patch.offsets.start <= cursor);
         let makes_hole = due.as_ref().is_some_and(|patch| patch.is_hole);
+        let may_lack_ours = due.as_ref().is_some_and(|patch| mend.take_stock_of(patch, log));
         let mut fillers = Vec::new();
         let (until, patch) = match due {
             Some(Patch { offsets, batches, is_hole, .. }) => {
@@ -310,6 +362,7 @@ impl Store {
             cursor,
             until,
             patch,
+            may_lack_ours,
             makes_hole,
             fillers,
             limits,
@@ -337,7 +390,7 @@ impl Store {
         Ok(())
     }
 
-    fn finish_mend(&mut self, now: Moment, Mend { input, output, compacted, holes, .. }: Mend) {
+    fn finish_mend(&mut self, now: Moment, Mend { input, output, compacted, provenance, holes, .. }: Mend) {
         let id = input.file.partition;
         let log = self.logs.get_mut(&id).expect("a mend ends with its log");
         mark!("storage: a damaged segment is mended");
@@ -347,7 +400,8 @@ impl Store {
         holes.into_iter().for_each(|hole| _ = log.note_damage(output.file, hole));
         self.background.sync_with_checkpoint(output.file);
         self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
-        self.mending.unsaved.push(input.file);
+        self.await_checkpoint(input.file);
+        self.set_provenance(id, provenance.resting_on(self.logs[&id].provenance()));
         self.hasten_checkpoint(now);
         self.sweep.touched = true;
         self.forget_past(id);

@@ -7,6 +7,7 @@ mod lookup;
 mod mending;
 mod producer_budget;
 mod recovery;
+mod replacing;
 mod room;
 mod scrub;
 mod setting_aside;
@@ -31,6 +32,7 @@ use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
+use self::replacing::Replacements;
 use self::room::Room;
 use self::scrub::Scrub;
 use self::setting_aside::SetAside;
@@ -57,7 +59,7 @@ pub enum Notice {
     Loaded(PartitionId),
     /// The log had no known damage until now.
     Damaged(PartitionId),
-    /// Some or all of its damage is gone. After a mend this is said again, once that would outlast a crash.
+    /// Some or all of its damage is gone, or it is outdated no longer. After a mend this is said again, once that would outlast a crash.
     Mended(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
@@ -99,6 +101,7 @@ pub struct Store {
     scrub: Scrub,
     unverified: Unverified,
     mending: Mending,
+    replacements: Replacements,
     producers: ProducerBudget,
     set_aside: SetAside,
     timers: Timers,
@@ -199,9 +202,13 @@ impl Store {
         }
     }
 
+    pub fn clear_stamp(&mut self, id: PartitionId) {
+        self.record(id, Change::Stamp(None));
+    }
+
     /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be mended.
     pub fn discard_damage(&mut self, id: PartitionId) {
-        self.record(id, Change::Stamp(None));
+        self.clear_stamp(id);
         let first = self.logs[&id].damage().next();
         if let Some(damage) = first {
             self.record(id, Change::Truncate { to: damage.start });
@@ -272,6 +279,7 @@ impl Store {
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::Mend(slice) => self.finish_slice_to_mend(now.at, *slice),
+            Work::Replace(step) => self.finish_step_to_replace(now.at, *step),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
             Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
@@ -318,6 +326,7 @@ impl Store {
         }
         jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
         jobs.extend(self.next_slice_to_mend(now.at).map(|slice| self.begin(now, Work::Mend(slice))));
+        jobs.extend(self.next_step_to_replace(now).map(|step| self.begin(now, Work::Replace(step))));
         jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
     }
@@ -377,6 +386,7 @@ impl Store {
             | Change::Commit(_)
             | Change::Purged(_)
             | Change::Promise(_)
+            | Change::Provenance(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }
@@ -394,6 +404,7 @@ impl Store {
                 self.logs.remove(&id);
             }
         }
+        self.review_replacement(id);
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
         let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
         self.checkpoints.awaiting_holes.extend(with_holes);

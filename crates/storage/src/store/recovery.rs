@@ -38,6 +38,7 @@ use super::upkeep::Upkeep;
 use super::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::bookmark::Bookmark;
+use crate::change::Change;
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
@@ -78,8 +79,16 @@ impl Store {
     fn try_to_recover(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
-        let Checkpoint { number, replay_from, next_file, producer_budget, uptime_ms, logs, further_damage } =
-            checkpoint.unwrap_or(Checkpoint::NONE);
+        let Checkpoint {
+            number,
+            replay_from,
+            next_file,
+            producer_budget,
+            uptime_ms,
+            logs,
+            further_damage,
+            provenances,
+        } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
         let mut store = Self {
@@ -102,6 +111,7 @@ impl Store {
             scrub: Scrub::default(),
             unverified: Unverified::default(),
             mending: Mending::default(),
+            replacements: super::Replacements::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),
             timers: Timers::default(),
@@ -114,6 +124,13 @@ impl Store {
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
+        for (id, provenance) in provenances {
+            store
+                .logs
+                .get_mut(&id)
+                .into_iter()
+                .for_each(|log| _ = log.apply(&Change::Provenance(provenance.into())));
+        }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
         let has_lost_journal = was_used && Replay::is_missing_from(&disk.list()?);
@@ -141,6 +158,7 @@ impl Store {
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }
+        store.logs.values_mut().for_each(|log| log.infer_basis());
         let mut remains = replay.survey()?;
         if has_lost_journal {
             remains.shortfall = Some("a file of the journal is missing".to_owned());

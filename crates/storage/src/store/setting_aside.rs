@@ -40,6 +40,16 @@ impl SetAside {
         Self { last_number: files.last().map_or(0, |file| file.number), files, ..Self::default() }
     }
 
+    pub fn next_number(&mut self) -> u32 {
+        self.last_number = self.last_number.saturating_add(1);
+        self.last_number
+    }
+
+    /// For a whole file that another job has written.
+    pub fn add(&mut self, file: SetAsideFile) {
+        self.files.push(file);
+    }
+
     /// The log no longer holds what was being copied.
     pub fn give_up(&mut self, id: PartitionId) {
         self.tasks.retain(|task| task.id != id);
@@ -68,8 +78,7 @@ impl Store {
             return true;
         }
         if aside.tasks.iter().all(|task| task.id != id) {
-            aside.last_number = aside.last_number.saturating_add(1);
-            let file = SetAsideFile::new(aside.last_number, id, log.label(), from..end, certainty);
+            let file = SetAsideFile::new(aside.next_number(), id, log.label(), from..end, certainty);
             tracing::warn!("records that may exist nowhere else are being set aside in {file}");
             let cursor = Cursor { offset: from, position: 0 };
             aside.tasks.push_back(Task { id, file, from, end, cursor, was_postponed: false });

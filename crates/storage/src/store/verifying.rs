@@ -37,7 +37,8 @@ impl Store {
 
     /// Whether the log has no damage that is known, or that [`Store::verify`] has yet to find, or that a crash would bring back.
     pub fn is_sound(&self, id: PartitionId) -> bool {
-        !self.is_verifying(id) && !self.logs[&id].is_damaged() && !self.has_unsaved_mend(id)
+        let log = &self.logs[&id];
+        !self.is_verifying(id) && !log.is_damaged() && !log.is_outdated() && !self.has_unsaved_mend(id)
     }
 
     pub(super) fn go_on_verifying(&mut self) {

@@ -1,0 +1,94 @@
+//! An outdated follower fetches its leader's batches again, as a damaged one does, and goes on following meanwhile.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_base::{Moment, Offset, PartitionId};
+use shoal_metadata::Standing;
+use shoal_storage::Provenance;
+
+use crate::Replicas;
+use crate::context::Context;
+use crate::message::{Mending, Message, Session};
+use crate::patience::ASK_AGAIN;
+use crate::role::Role;
+
+/// Each takes the room of a segment, and patches take no credit on their link.
+const MOST_AT_ONCE: usize = 4;
+/// Within one session, no answer comes only for offsets that the leader has deleted.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
+pub type Wants = BTreeMap<PartitionId, Want>;
+
+pub struct Want {
+    session: Session,
+    again_at: Moment,
+    /// The leader cannot read the offsets, so other logs go first.
+    is_refused: bool,
+}
+
+/// Once readers may have seen the leader's holes, a copy with others must not win an election against it. Without a stamp it
+/// cannot, and it gets none until it has been replaced.
+pub fn become_outdated(
+    cx: &mut Context,
+    id: PartitionId,
+    leader: Provenance,
+    has_our_basis: bool,
+    is_served: bool,
+) {
+    cx.store.compare_generations(id, leader, has_our_basis);
+    let standing = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.standing);
+    if is_served && cx.log(id).is_outdated() && standing != Some(Standing::Trusted) {
+        cx.store.clear_stamp(id);
+    }
+}
+
+impl Replicas {
+    pub(crate) fn review_replacements(&mut self) {
+        let (now, cx) = (self.cx.now.at, &mut self.cx);
+        self.wants.retain(|_, want| now < want.again_at);
+        let mut busy = 0;
+        for id in Vec::from_iter(cx.store.logs_being_replaced()) {
+            let Some(Role::Follower(follower)) = self.roles.get(&id) else {
+                cx.store.stop_replacing(id);
+                continue;
+            };
+            let (session, want) =
+                (follower.session, self.wants.get(&id).filter(|it| it.session == follower.session));
+            if !follower.has_begun() || want.is_some_and(|it| it.is_refused) || busy == MOST_AT_ONCE {
+                continue;
+            }
+            busy += 1;
+            if want.is_none()
+                && let Some(offsets) = cx.store.go_on_replacing(now, id)
+            {
+                cx.links.send(follower.leader, &Message::Mending(session, Mending::Want(offsets)));
+                self.wants.insert(id, Want { session, again_at: now + ANSWER_WITHIN, is_refused: false });
+            }
+        }
+    }
+}
+
+/// It may be the answer to what the log's damage wants instead, and then does no harm.
+pub fn offer_for_replacement(cx: &mut Context, wants: &mut Wants, id: PartitionId, answer: &Mending) {
+    let (now, asked) = (cx.now.at, wants.remove(&id));
+    match answer {
+        Mending::Patch(patch) => cx.store.replace(now, id, patch),
+        Mending::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
+            Some(lost) => cx.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end)),
+            None => {
+                let refused = |want| (id, Want { again_at: now + ASK_AGAIN, is_refused: true, ..want });
+                wants.extend(asked.map(refused));
+            }
+        },
+        Mending::Want(_) | Mending::Loading => {}
+    }
+}
+
+/// The leader cannot read this offset. If we can, it is about to be mended from our copy.
+fn lacked_by_both(cx: &mut Context, id: PartitionId, offset: Offset) -> Option<Range<Offset>> {
+    _ = cx.store.read(id, offset, Offset::MAX, 0);
+    let lost = cx.image.lost_offsets(id).find(|it| it.contains(&offset)).cloned();
+    lost.or(cx.log(id).damage_at(offset))
+}
