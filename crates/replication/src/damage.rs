@@ -226,7 +226,7 @@ impl Replicas {
         let (id, cx) = (session.partition, &mut self.cx);
         let is_matched = |role: &&mut Role| role.matched_sessions().contains(&(from, session));
         let Some(role) = self.roles.get_mut(&id).filter(is_matched) else { return };
-        if let Mending::Want(offsets) = said {
+        if let Some(offsets) = wanted(cx.log(id), &said) {
             if let Some(answer) = answer(cx, id, offsets) {
                 cx.links.send(from, &Message::Mending(session, answer));
             }
@@ -236,7 +236,7 @@ impl Replicas {
         let Some(damage) = self.damaged.get_mut(&id) else { return };
         (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
         let is_of_no_use = match said {
-            Mending::Want(_) | Mending::Loading => false,
+            Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => false,
             Mending::Patch(patch) => {
                 (damage.unmended_since, damage.lacking) = (None, BTreeMap::new());
                 let outcome = cx.store.mend(cx.now.at, id, patch);
@@ -302,6 +302,17 @@ impl Replicas {
         found.caught_up.truncate(Unreadable::MOST_LISTED);
         found.lost.truncate(Unreadable::MOST_LISTED);
         (found != *reported).then_some(Request::ReportUnreadable { found, as_of: cx.now.at - Moment::START })
+    }
+}
+
+fn wanted(log: &Log, said: &Mending) -> Option<Range<Offset>> {
+    match *said {
+        Mending::Want(Range { start, end }) => Some(start..end),
+        // A gap just before our damage must not pass for a part of it.
+        Mending::WantAnew(Range { start, end }) => {
+            Some(start..log.damage().map(|it| it.start).filter(|&it| it > start).fold(end, Offset::min))
+        }
+        _ => None,
     }
 }
 

@@ -64,6 +64,8 @@ pub enum Mending {
     Loading,
     /// I cannot read the first of them either, or have yet to get it. The same goes for all of these.
     Lacks(Range<Offset>),
+    /// My copy of these offsets is outdated.
+    WantAnew(Range<Offset>),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.

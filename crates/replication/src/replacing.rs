@@ -63,7 +63,7 @@ impl Replicas {
             if want.is_none()
                 && let Some(offsets) = cx.store.go_on_replacing(now, id)
             {
-                cx.links.send(follower.leader, &Message::Mending(session, Mending::Want(offsets)));
+                cx.links.send(follower.leader, &Message::Mending(session, Mending::WantAnew(offsets)));
                 self.wants.insert(id, Want { session, again_at: now + ANSWER_WITHIN, is_refused: false });
             }
         }
@@ -82,7 +82,7 @@ pub fn offer_for_replacement(cx: &mut Context, wants: &mut Wants, id: PartitionI
                 wants.extend(asked.map(refused));
             }
         },
-        Mending::Want(_) | Mending::Loading => {}
+        Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => {}
     }
 }
 

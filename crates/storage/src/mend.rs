@@ -89,7 +89,8 @@ impl Slice {
         if let Some(flaw) = self.flaw.as_ref().filter(|_| self.makes_hole) {
             let name = format!("{}.{}-{}.damaged", self.input.file.log_name(), self.cursor, flaw.offsets.end);
             keep_bytes(disk, self.input, flaw, &name)?;
-            reached = flaw.offsets.end;
+            // The damage may end with a gap, in which another replica has records.
+            reached = flaw.offsets.end.min(self.until);
             if reached == self.until && !self.fillers.is_empty() {
                 tracing::error!("the records that are kept as {name} are skipped from now on");
                 (batches, self.makes_hole) = (std::mem::take(&mut self.fillers), false);

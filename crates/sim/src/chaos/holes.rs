@@ -25,6 +25,8 @@ struct Story<'a> {
 
 pub async fn story(sim: Sim) {
     sim.heal();
+    sim.expect(TIME_TO_MEND, "three brokers vote", || sim.voters().len() >= 3).await;
+    sim.sleep(secs(2)).await;
     sim.settle().await;
     let mut dice = sim.dice();
     let copies = dice.pick(&[2, 3]);
@@ -167,17 +169,18 @@ impl Story<'_> {
         let partition = &self.partition;
         let replicas = self.sim.state_of(partition).expect("it exists").replicas;
         let trusted = replicas.iter().filter(|it| it.standing == Standing::Trusted);
-        let tables = Vec::from_iter(trusted.map(|it| (it.broker, self.table_of(it.broker))));
+        let tables = Vec::from_iter(trusted.filter_map(|it| Some((it.broker, self.table_of(it.broker)?))));
         if tables.iter().any(|(_, table)| *table != tables[0].1) {
             broken!(Offsets, "the trusted copies of {partition} give keys different values: {tables:?}");
         }
     }
 
-    /// The offset of each key's value.
-    fn table_of(&self, broker: BrokerId) -> BTreeMap<Vec<u8>, Offset> {
+    /// The offset of each key's value. `None` if the copy has damage that nobody has found yet.
+    fn table_of(&self, broker: BrokerId) -> Option<BTreeMap<Vec<u8>, Offset>> {
         let (image, mut table) = (self.sim.image(), BTreeMap::new());
         let skips = image.skips(self.sim.world().id_of(&self.partition).expect("it exists"));
-        let batches = self.sim.batches_on_disk(broker, &self.partition);
+        let reads = self.sim.world().reads_of_disk(broker, &self.partition);
+        let batches = reads.into_iter().collect::<Option<Vec<_>>>()?.concat();
         for batch in batches.iter().filter(|it| !skips.iter().any(|skip| skip.hides(it.header()))) {
             let mut records = Records::of(batch).expect("a client has made it");
             while let Some(record) = records.next_record().expect("a client has made it") {
@@ -189,6 +192,6 @@ impl Story<'_> {
                 };
             }
         }
-        table
+        Some(table)
     }
 }

@@ -14,6 +14,11 @@ const MAGIC: usize = 16;
 impl World {
     /// All that a start would find readable, past any damage.
     pub fn batches_on_disk(&self, broker: BrokerId, partition: &TopicPartition) -> Vec<Batch> {
+        self.reads_of_disk(broker, partition).into_iter().flatten().flatten().collect()
+    }
+
+    /// `None` stands for an offset that is damaged.
+    pub fn reads_of_disk(&self, broker: BrokerId, partition: &TopicPartition) -> Vec<Option<Vec<Batch>>> {
         let disk = self.machine(broker).device(Drive::Logs).disk.copy();
         disk.stop_failing_reads();
         disk.set_capacity(None);
@@ -21,9 +26,9 @@ impl World {
         let (id, mut found) = (self.id_of(partition).expect("the topic exists"), Vec::new());
         let (mut from, end) = store.log(id).map_or((0, 0), |log| (log.start(), log.end()));
         while from < end {
-            let batches = read(&mut store, &disk, id, from, end).unwrap_or_default();
-            from = batches.last().map_or(from + 1, |last| last.header().end_offset());
-            found.extend(batches);
+            let batches = read(&mut store, &disk, id, from, end);
+            from = batches.iter().flatten().last().map_or(from + 1, |last| last.header().end_offset());
+            found.push(batches);
         }
         found
     }

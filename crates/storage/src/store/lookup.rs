@@ -73,7 +73,9 @@ impl Store {
         while from < log.tail.from().min(before) {
             let later = &log.segments()[log.segments().partition_point(|segment| segment.end <= from)..];
             let segment = later.iter().find(|segment| time.is_none_or(|time| segment.max_timestamp >= time));
-            let Some(segment) = segment.filter(|segment| segment.base < log.tail.from()) else { break };
+            let Some(segment) = segment.filter(|segment| segment.base < log.tail.from().min(before)) else {
+                break;
+            };
             let segment = segment.up_to(log.tail.from());
             if log.damage_at(from.max(segment.base)).is_some() {
                 return Lookup::Damaged;

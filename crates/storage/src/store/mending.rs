@@ -93,24 +93,17 @@ impl Store {
     /// The log must hold the first.
     pub fn patch(&mut self, id: PartitionId, offsets: Range<Offset>) -> Lookup<Patch> {
         let (from, before) = (offsets.start, offsets.end.min(self.logs[&id].end()));
-        let (until, batches) = match self.read(id, from, before, self.limits.slice as usize) {
-            Lookup::Found(batches) => {
-                (batches.last().map_or(before, |last| last.header().end_offset()), batches)
-            }
-            Lookup::Loading => return Lookup::Loading,
-            Lookup::Damaged => match self.logs[&id].damage().find(|it| it.end > from) {
-                // Only a gap lies before it.
-                Some(damage) if damage.start > from => (damage.start.min(before), Vec::new()),
-                _ => return Lookup::Damaged,
-            },
-        };
-        Lookup::Found(Patch {
-            offsets: from..until,
-            batches: batches.into_iter().map(Stored).collect(),
-            compacted: self.logs[&id].compacted(),
-            provenance: self.logs[&id].provenance(),
-            is_hole: false,
-        })
+        match self.read(id, from, before, self.limits.slice as usize) {
+            Lookup::Found(batches) => Lookup::Found(Patch {
+                offsets: from..batches.last().map_or(before, |last| last.header().end_offset()),
+                batches: batches.into_iter().map(Stored).collect(),
+                compacted: self.logs[&id].compacted(),
+                provenance: self.logs[&id].provenance(),
+                is_hole: false,
+            }),
+            Lookup::Loading => Lookup::Loading,
+            Lookup::Damaged => Lookup::Damaged,
+        }
     }
 
     /// The offsets for which [`Store::mend`] would take a patch now.
