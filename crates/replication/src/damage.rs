@@ -238,10 +238,15 @@ impl Replicas {
         let is_of_no_use = match said {
             Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => false,
             Mending::Patch(patch) => {
-                (damage.unmended_since, damage.lacking) = (None, BTreeMap::new());
-                let outcome = cx.store.mend(cx.now.at, id, patch);
-                if let (Err(Unfitting), Role::Follower(follower)) = (outcome, role) {
-                    follower.give_up_mending(cx);
+                let Range { start, end } = patch.offsets();
+                let outcome = cx.store.mend(cx.now.at, id, patch.knowing(cx.image.skips(id)));
+                match (outcome, role) {
+                    // Its patches would fit once it had compacted, which a damaged log does not.
+                    (Err(Unfitting), Role::Leader(leader)) if leader.has_damaged_follower(from) => {
+                        damage.lacking.extend(damage.is_old(cx.now.at).then_some(((start, from), end)));
+                    }
+                    (Err(Unfitting), Role::Follower(follower)) => follower.give_up_mending(cx),
+                    _ => (damage.unmended_since, damage.lacking) = (None, BTreeMap::new()),
                 }
                 outcome.is_err()
             }

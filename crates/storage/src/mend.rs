@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, Offset, Skip};
 use shoal_disk::Disk;
 
 use crate::change::Stored;
@@ -29,6 +29,22 @@ pub struct Patch {
 }
 
 impl Patch {
+    pub fn offsets(&self) -> Range<Offset> {
+        self.offsets.clone()
+    }
+
+    /// What has been given up has no values and no tombstones, and so fits any log.
+    pub fn knowing(self, skips: &[Skip]) -> Self {
+        let covers =
+            |skip: &Skip| skip.offsets.start <= self.offsets.start && self.offsets.end <= skip.offsets.end;
+        let is_of_its_epochs =
+            |skip: &Skip| self.batches.last().is_some_and(|last| skip.hides(last.0.header()));
+        match skips.iter().any(|skip| covers(skip) && is_of_its_epochs(skip)) {
+            true => Self { compacted: Compacted::OF_NOTHING, ..self },
+            false => self,
+        }
+    }
+
     /// Whether it covers the first of these offsets, with batches that are in order. The first may begin before them.
     pub(crate) fn fits(&self, wanted: &Range<Offset>) -> bool {
         let Range { start, end } = self.offsets;

@@ -29,6 +29,10 @@ impl Leader {
         self.followers.iter().any(|follower| follower.broker == broker)
     }
 
+    pub fn has_damaged_follower(&self, broker: BrokerId) -> bool {
+        self.followers.iter().any(|follower| follower.broker == broker && follower.is_damaged)
+    }
+
     pub fn handle_follower(
         &mut self,
         cx: &mut Context,
