@@ -19,3 +19,13 @@ shoal() {
     *) command shoal "$@" ;;
   esac
 }
+
+# The other machines of the --join list.
+seeds() {
+  local id=0
+  for host in "$@"; do
+    setpriv --pdeathsig KILL shoal broker --id $id --rack "rack$id" --data-dir "seed$id" \
+      --listen "$host:9092" --peer-listen "$host:9093" --join "$1:9093,$2:9093,$3:9093" &
+    id=$((id + 1))
+  done
+}

@@ -1,0 +1,54 @@
+# One pool for all tests
+
+## The problem
+
+At `cfeff3c` the suite took 25 to 47 minutes on 32 cores, though its computation is about three minutes' worth. Fifty test programs ran in
+series, each waiting for its slowest test. The simulator was built a second time, in a profile of its own. A test on real processes began
+only after a look at the machine of 1 to 8 s, so admitting 256 of them took 4 to 24 minutes.
+
+It also checked less than it seemed to. `cases/cases /bin/false --known-failures` printed "25 passed", since a crash counted as the expected
+failure. No case that should hold ran in CI, nor did the audit, and no Python was linted.
+
+## Options
+
+| Option | What we found | |
+|---|---|---|
+| `cargo nextest` | It has a process for each test, and weights. But it must be installed first, and cannot run the seeds, the cases or the audit in the same pool. We did not try it. | No |
+| Keep the probe that waited for a quiet machine, and shorten its look | It guesses at room from one thread's waits. The same fault tests took 159 s without it and 1,084 s with it ([steady-tests.md](steady-tests.md#a-test-begins-when-there-is-room)). | No |
+| One pool for both clocks | Tests that only compute would fill every core, beside clusters with limits of time. Earlier runs on saturated cores failed in just that way. | No |
+| Two pools in turn, admitting by declared cores | Below | Yes |
+
+A seed costs 0.56 s of a core in the tests' profile (40 seeds on a busy machine), and 0.45 s in the simulator's. Over 2,000 seeds that is
+220 core-seconds, against about 900 for the second build. So CI builds once. `cargo build` after `cargo test` also compiles every crate anew,
+because the tests' dependencies switch on other features: the cases now use the program that the tests' build leaves.
+
+## What the tests use
+
+From one run at `cfeff3c`'s brokers, on saturated cores but with a higher weight than the other work:
+
+| | Tests | Seconds in all | Cores in the mean | Declared |
+|---|--:|--:|--:|--:|
+| Fault tests | 134 | 2,613 | 1.1 | 1.5, and up to 3 |
+| Other tests on processes | 122 | 999 | 0.7 | 1.5, and up to 4 |
+| The short audit | 1 | 130 | 2.7 | 5 |
+
+All 347 tests on a real clock took 374 s, and none of these failed. The three of `stock_clients` still run alone, which is 125 s of that.
+They use under five cores each and could share the machine, but they have failed in company before.
+
+The declarations stand in one table, and not in the tests, since the pool must know them before it starts a test, and since Rust, Python and
+the simulator all need them.
+
+## A host that steals
+
+CI once refused a commit on a host that kept back 30 to 85% of the time. So the pool counts on fewer cores while time is stolen: it takes
+off twice the share of the last 30 s, down to eight cores. That factor is a guess. We could not make a host steal, so it has not been tried.
+
+## Expected failures
+
+Each line of `known-failures.txt` now has the words of its verdict, and a case that did not run fails. With `/bin/false` all of them fail.
+A case marked `luck` may still hold, since its bug depends on timing, but it may not fail in other words.
+
+## The short audit
+
+The audit fails when a check has had no cases, so a short run could never pass. `--short` judges the 21 checks of records, commits and the
+order of changes, each of which must have had cases. It leaves the promises of time to the long run.
