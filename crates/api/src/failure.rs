@@ -113,6 +113,7 @@ impl From<shoal_metadata::Refusal> for Failure {
             RefusalKind::InvalidAssignment => ErrorCode::InvalidReplicaAssignment,
             RefusalKind::InvalidConfig => ErrorCode::InvalidConfig,
             RefusalKind::InvalidRequest => ErrorCode::InvalidRequest,
+            RefusalKind::InvalidVersion => ErrorCode::InvalidUpdateVersion,
             RefusalKind::NoReassignment => ErrorCode::NoReassignmentInProgress,
             RefusalKind::ElectionNotNeeded => ErrorCode::ElectionNotNeeded,
             RefusalKind::PreferredUnavailable => ErrorCode::PreferredLeaderNotAvailable,

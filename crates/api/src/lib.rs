@@ -31,7 +31,7 @@ mod topics;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
+use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_groups::Coordinator;
 use shoal_metadata::{Access, Admin, Delta, Issued, QuorumStatus, Reply, Warrant};
 use shoal_replication::{Notice, Replicas};
@@ -95,6 +95,7 @@ pub struct Api {
     me: BrokerId,
     /// Until it is, the image is blank, and would mislead clients.
     registered: bool,
+    versions: Versions,
     quorum: QuorumStatus,
     troubles: Troubles,
     meter: Meter,
@@ -116,6 +117,7 @@ impl Api {
         Self {
             me,
             registered: false,
+            versions: Versions::SUPPORTED,
             quorum: QuorumStatus::default(),
             troubles: Troubles::default(),
             meter: Meter::default(),
@@ -178,6 +180,9 @@ impl Api {
         {
             return request.handler.turn_away(self, Call { now, replicas, to });
         }
+        if !table::exists_in(replicas.image().version, to.header.key as i16) {
+            return self.connections.close(to, "its request needs a later cluster version");
+        }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
@@ -203,6 +208,11 @@ impl Api {
         } else {
             Duration::ZERO
         }
+    }
+
+    /// The cluster versions that clients are told this broker supports.
+    pub fn supporting(self, versions: Versions) -> Self {
+        Self { versions, ..self }
     }
 
     pub fn handle_checked_password(&mut self, now: Now, checked: CheckedPassword) {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use shoal_base::Version;
 use shoal_wire::messages::*;
 use shoal_wire::{Decoded, Header, Malformed};
 
@@ -31,6 +32,7 @@ static APIS: &[Entry] = &[
     Entry {
         key: ApiKey::Produce as i16,
         versions: 0..=13,
+        since: Version::FIRST,
         longest_field: LONGEST_NAME,
         parse: Produce::parse,
     },
@@ -73,6 +75,7 @@ static APIS: &[Entry] = &[
     entry::<DescribeUserScramCredentialsRequest>(0..=0),
     entry::<AlterUserScramCredentialsRequest>(0..=0).with_fields_up_to(LONGEST_TEXT),
     entry::<DescribeQuorumRequest>(0..=2),
+    entry::<UpdateFeaturesRequest>(0..=2),
     entry::<EnvelopeRequest>(0..=0).with_fields_up_to(LONGEST_BYTES),
     entry::<DescribeClusterRequest>(0..=2),
     entry::<UnregisterBrokerRequest>(0..=0),
@@ -86,6 +89,8 @@ type Parse = fn(Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed>;
 pub(crate) struct Entry {
     key: i16,
     versions: RangeInclusive<i16>,
+    /// Before this cluster version it is neither advertised nor accepted.
+    since: Version,
     pub longest_field: usize,
     pub parse: Parse,
 }
@@ -102,7 +107,7 @@ const fn entry<R: shoal_wire::Request + Handler + 'static>(versions: RangeInclus
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, since: Version::FIRST, longest_field: LONGEST_NAME, parse }
 }
 
 /// Likewise, for a handler that wants the client's name.
@@ -116,7 +121,7 @@ where
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(Signed { client, request: message }), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, since: Version::FIRST, longest_field: LONGEST_NAME, parse }
 }
 
 fn decode<R: shoal_wire::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
@@ -130,6 +135,10 @@ fn decode<R: shoal_wire::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, 
 pub(crate) fn find(header: Header) -> Option<&'static Entry> {
     let entry = APIS.iter().find(|entry| entry.key == header.key as i16)?;
     entry.versions.contains(&header.version).then_some(entry)
+}
+
+pub(crate) fn exists_in(active: Version, key: i16) -> bool {
+    APIS.iter().any(|entry| entry.key == key && entry.since <= active)
 }
 
 /// Each API's key, and its versions.

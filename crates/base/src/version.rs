@@ -10,6 +10,8 @@ pub struct Version(pub u8);
 impl Version {
     /// Folders of formats 6 to 8 are older than cluster versions, and become this one when they are opened.
     pub const FIRST: Self = Self(9);
+    /// Its name among the features of Kafka's protocol.
+    pub const FEATURE: &str = "shoal.version";
 }
 
 /// The versions at which a binary can work, both included.

@@ -7,9 +7,10 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::describe_quorum_request::{PartitionData, TopicData};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::update_features_request::FeatureUpdateKey;
 use kafka_protocol::messages::{
     BrokerId, CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, DescribeQuorumRequest,
-    InitProducerIdRequest, ListOffsetsRequest, ProducerId, TopicName,
+    InitProducerIdRequest, ListOffsetsRequest, ProducerId, TopicName, UpdateFeaturesRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 use uuid::Uuid;
@@ -80,6 +81,15 @@ impl Client {
             check(topic.error_code, topic.error_message.as_deref())
         })
         .await
+    }
+
+    pub async fn raise_feature(&self, name: &'static str, level: i16) -> Result<()> {
+        let update = FeatureUpdateKey::default().with_feature(name.into()).with_max_version_level(level);
+        let request = UpdateFeaturesRequest::default()
+            .with_feature_updates(vec![update])
+            .with_timeout_ms(self.timeout_ms());
+        self.change(Target::Controller, &request, |it| check(it.error_code, it.error_message.as_deref()))
+            .await
     }
 
     /// The offset after a partition's last committed record.

@@ -67,8 +67,9 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
             {
                 restarted.entry(from.id).or_insert(before.registration.disk_id());
             }
-            if let Request::Register { registration, .. } = request {
+            if let Request::Register { registration, versions, .. } = request {
                 disks::register(draft, registration);
+                draft.push(Record::VersionsReported(from.id, *versions));
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
             let (duty, cause) = match change {
@@ -117,8 +118,9 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces } = request {
-        return (registration.id == from.id).then(|| register(image, registration, *replaces))?;
+    if let Request::Register { registration, replaces, versions } = request {
+        let may_join = registration.id == from.id && versions.contains(image.version);
+        return may_join.then(|| register(image, registration, *replaces))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     match (request, broker.health.duty) {

@@ -70,6 +70,7 @@ impl Floating {
             |it: &Broker| it.health.duty == Duty::Fenced && it.registration.floating_ip == Some(ip);
         if claim.registration.sender() != from
             || on_record.map(Broker::incarnation) != claim.replaces
+            || !claim.versions.contains(draft.image().version)
             || claim.is_return() && !on_record.is_some_and(may_return)
             || draft.image().rival_for(ip, from.id).is_some()
         {
@@ -90,7 +91,11 @@ impl Floating {
         }
         Some(match claim.is_return() {
             true => Request::Return,
-            false => Request::Register { registration: claim.registration.clone(), replaces: claim.replaces },
+            false => Request::Register {
+                registration: claim.registration.clone(),
+                replaces: claim.replaces,
+                versions: claim.versions,
+            },
         })
     }
 

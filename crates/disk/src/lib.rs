@@ -5,6 +5,7 @@
 
 mod blocks;
 mod folder;
+mod format;
 mod memo;
 mod memory;
 mod reserve;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
+pub use format::{format_among, raise_format};
 pub use memo::{memo_path, remove_memos_under};
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;

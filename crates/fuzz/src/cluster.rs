@@ -102,6 +102,7 @@ impl<'a> Cluster<'a> {
         let join = (0..self.len().min(3)).filter(|_| self.len() > 1).map(address_of).collect();
         let config = Config {
             registration,
+            versions: shoal_base::Versions::SUPPORTED,
             join,
             pinned: None,
             logs_of: None,

@@ -7,7 +7,7 @@
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation};
+use shoal_base::{BrokerId, Incarnation, Versions};
 
 use crate::{Broker, Registration};
 
@@ -40,6 +40,7 @@ pub struct Claim {
     pub replaces: Option<Incarnation>,
     /// The epoch in which the sender has added the address, with no former holder left to wait for.
     pub added_in: Option<u64>,
+    pub versions: Versions,
 }
 
 impl Claim {

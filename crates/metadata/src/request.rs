@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version, Versions};
 use smallvec::SmallVec;
 
 use crate::{
@@ -26,6 +26,7 @@ pub enum Request {
     Register {
         registration: Registration,
         replaces: Option<Incarnation>,
+        versions: Versions,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,
@@ -246,6 +247,7 @@ pub enum Admin {
         changes: BTreeMap<String, Option<String>>,
         edits: BTreeMap<String, ListEdit>,
     },
+    RaiseVersion(Version),
     /// Go on without this broker, which is down, though it may hold what restarted brokers have forgotten.
     Gone {
         broker: BrokerId,
@@ -311,6 +313,7 @@ pub enum RefusalKind {
     NameHeld,
     ForbiddenOnTopic,
     ForbiddenOnCluster,
+    InvalidVersion,
 }
 
 /// The metadata quorum as one broker sees it.

@@ -91,7 +91,8 @@ impl DataPlane {
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
         Ok(Self {
-            api: Api::new(config.registration.id, config.seed, config.policy.clone()),
+            api: Api::new(config.registration.id, config.seed, config.policy.clone())
+                .supporting(config.versions),
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
             has_floating_ip: config.registration.floating_ip.is_some(),

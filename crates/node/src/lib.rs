@@ -25,7 +25,7 @@ pub use scheduler::{
     ClientLimits, Driver, Incoming, Lap, ParseJob, Parsed, Pressure, Scheduler, Socket, Tenant, line_of,
 };
 pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
-use shoal_base::ClusterId;
+use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
@@ -37,6 +37,8 @@ pub use shoal_view::{Load, Traffic};
 pub struct Config {
     /// With an incarnation that is new at every start.
     pub registration: Registration,
+    /// The cluster versions at which it can work.
+    pub versions: Versions,
     pub join: Vec<SocketAddr>,
     /// The only cluster that this broker will be part of.
     pub pinned: Option<ClusterId>,

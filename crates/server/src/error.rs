@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use shoal_base::BrokerId;
+use shoal_node::storage::OtherVersion;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -40,9 +41,7 @@ pub enum Error {
     FolderUnmarked(PathBuf),
     #[error("cannot use {path} ({why}); give --data-dir a folder with room, which this user can write to")]
     Folder { path: PathBuf, why: io::Error },
-    #[error(
-        "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
-    )]
+    #[error("cannot read the logs ({}); {}", .0, remedy_for_logs(.0))]
     Logs(io::Error),
     #[error("the logs folder belongs to broker {found}, not {given}; check what is mounted where")]
     OtherBrokersLogs { found: BrokerId, given: BrokerId },
@@ -55,6 +54,13 @@ pub enum Error {
     Fatal(String),
     #[error("the system refused a thread or a file ({0}); raise this user's limits")]
     System(io::Error),
+}
+
+fn remedy_for_logs(why: &io::Error) -> &'static str {
+    match why.get_ref().is_some_and(|inner| inner.is::<OtherVersion>()) {
+        true => "nothing is damaged, so run that version",
+        false => "repair the disk, or empty --data-dir to rebuild from the other copies",
+    }
 }
 
 impl Error {

@@ -2,7 +2,7 @@
 //! lock that the kernel holds for as long as the process lives.
 //!
 //! The two inner folders can be mounted, copied and lost apart from the note, so each is locked and names its format
-//! as well. It does so in the name of an empty file, which cannot be torn and needs no room on a full disk.
+//! as well.
 
 use std::cmp::Ordering;
 use std::fs::{self, File, TryLockError};
@@ -11,21 +11,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_disk::{Disk, FolderDisk, is_full};
+use shoal_base::{Version, Versions};
+use shoal_disk::{Disk, FolderDisk, format_among, is_full, raise_format};
 
 use crate::Error;
 use crate::open_files::OpenFiles;
 
-/// Raised when anything that brokers store changes in a way that older ones would misread, or not know. Brokers of
-/// different formats refuse each other's connections, so none ever meets a record that is too new for it.
-pub const FORMAT: u8 = shoal_base::Versions::SUPPORTED.newest.0;
+const NEWEST_FORMAT: u8 = Versions::SUPPORTED.newest.0;
 /// Folders from this format on are read as they are. They get the new mark before anything is written to them.
 const OLDEST_FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 /// Between two tries of a step that found no room.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-const MARK_PREFIX: &str = "format.";
 
 pub struct Folder {
     pub metadata: Arc<dyn Disk>,
@@ -60,8 +58,8 @@ impl Folder {
             tracing::info!("no memos are kept in /dev/shm ({why}), so every restart counts as a reboot");
         }
         if format.is_none() {
-            // The marks say the same, so a full disk need not keep the broker from starting.
-            _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
+            // Only the marks are kept up, so a full disk need not keep the broker from starting.
+            _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{}\n", Version::FIRST));
         }
         Ok(Self { metadata: Arc::new(metadata), logs: Arc::new(logs) })
     }
@@ -86,19 +84,13 @@ pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Resu
 }
 
 /// To be called before anything is written to a folder, and not by a broker that refuses to start. An operator
-/// may be about to put the right folder in its place.
+/// may be about to put the right folder in its place. The marks of later versions wait until those are active.
 pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-    let (names, present) = (disk.list()?, format!("{MARK_PREFIX}{FORMAT}"));
-    let older = (OLDEST_FORMAT..FORMAT).map(|format| format!("{MARK_PREFIX}{format}"));
-    for previous in older.filter(|name| names.contains(name)) {
-        disk.rename(&previous, &present)?;
-    }
-    disk.open(&present)?;
-    disk.sync_names()
+    raise_format(disk, Version::FIRST)
 }
 
 fn check_format(path: &Path, found: u32) -> Result<(), Error> {
-    let (path, known) = (path.into(), FORMAT.into());
+    let (path, known) = (path.into(), NEWEST_FORMAT.into());
     match found.cmp(&known) {
         Ordering::Less if found >= u32::from(OLDEST_FORMAT) => Ok(()),
         Ordering::Less => Err(Error::FolderTooOld { path, found, known }),
@@ -110,7 +102,7 @@ fn check_format(path: &Path, found: u32) -> Result<(), Error> {
 /// The mark is the first file that a broker makes, so files without one are not ours to recover.
 fn check_mark(path: &Path, disk: &FolderDisk) -> Result<(), Error> {
     let names = disk.list().map_err(|why| Error::Folder { path: path.into(), why })?;
-    match names.iter().find_map(|name| name.strip_prefix(MARK_PREFIX)?.parse().ok()) {
+    match format_among(&names) {
         Some(found) => check_format(path, found),
         None if names.iter().all(|name| name.starts_with('.')) => Ok(()),
         None => Err(Error::FolderUnmarked(path.into())),
@@ -126,11 +118,14 @@ mod tests {
     #[test]
     fn a_folder_of_the_previous_format_is_read_and_then_closed_to_older_brokers() {
         let is_read = |format| check_format(Path::new("data"), format).is_ok();
-        assert_eq!([5, 6, FORMAT.into(), u32::from(FORMAT) + 1].map(is_read), [false, true, true, false]);
+        assert_eq!(
+            [5, 6, NEWEST_FORMAT.into(), u32::from(NEWEST_FORMAT) + 1].map(is_read),
+            [false, true, true, false]
+        );
 
         let disk = MemoryDisk::default();
         disk.open("format.6").unwrap();
         mark(&disk).unwrap();
-        assert_eq!(disk.list().unwrap(), [format!("format.{FORMAT}")]);
+        assert_eq!(disk.list().unwrap(), ["format.9"]);
     }
 }

@@ -8,7 +8,7 @@ use std::thread;
 
 use mio::Interest;
 use shoal_auth::Password;
-use shoal_base::{BrokerId, ClusterId, Incarnation};
+use shoal_base::{BrokerId, ClusterId, Incarnation, Versions};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
 use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy, StartError};
@@ -91,6 +91,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     };
     let mut node = shoal_node::Config {
         registration,
+        versions: Versions::SUPPORTED,
         join: Vec::new(),
         pinned: config.cluster,
         logs_of: of_logs.cluster,

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Versions};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_node::ControlInput;
 use tracing::info;
@@ -21,6 +21,12 @@ impl Sim {
     pub fn start_partly(&self, broker: BrokerId, calls: u64) {
         info!("* b{broker} dies {calls} calls into its recovery");
         self.world().start_partly(broker, calls);
+    }
+
+    /// The broker's next start is from a binary that supports these cluster versions.
+    pub fn install(&self, broker: BrokerId, versions: Versions) {
+        info!("* b{broker} gets a binary for versions {versions}");
+        self.world().machine_mut(broker).versions = versions;
     }
 
     /// SIGKILL.

@@ -12,7 +12,7 @@ use shoal_disk::{Disk, File};
 use crate::journal::Mark;
 use crate::log::SavedLog;
 use crate::lost;
-use crate::trouble::Trouble;
+use crate::trouble::{OtherVersion, Trouble};
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
 const FORMAT: u8 = 6;
@@ -124,7 +124,7 @@ fn decode_copy(copy: usize, mut bytes: Vec<u8>) -> io::Result<Option<(Checkpoint
     match decode::<(u8, Checkpoint)>(&bytes[8..]) {
         Ok((FORMAT, checkpoint)) if checkpoint.is_possible() => Ok(Some((checkpoint, bytes))),
         Ok((FORMAT, _)) => Err(io::Error::other("the checkpoint contradicts itself")),
-        _ => Err(io::Error::other("the checkpoint was written by another version of Shoal")),
+        _ => Err(io::Error::other(OtherVersion("checkpoint"))),
     }
 }
 

@@ -44,3 +44,4 @@ pub use log::{Cutoffs, Expiry, Label, Log, PastProducers, SequenceCheck};
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};
+pub use trouble::OtherVersion;

@@ -29,3 +29,8 @@ impl Trouble {
         }
     }
 }
+
+/// What an error of recovery holds if a file's checksums are right and it still cannot be read. The disk is not to blame.
+#[derive(Debug, thiserror::Error)]
+#[error("the {0} was written by another version of Shoal")]
+pub struct OtherVersion(pub(crate) &'static str);

@@ -1,7 +1,7 @@
 //! The cluster's health, as one broker sees it.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, Stall, Version, Versions};
 use shoal_metadata::{ClockState, Duty, Image, QuorumStatus};
 
 use crate::census::Census;
@@ -45,6 +45,8 @@ pub struct Status {
     pub registered: bool,
     /// Of the broker that answered.
     pub version: String,
+    /// `None` from a broker that has no metadata, or is older than cluster versions.
+    pub cluster_version: Option<Version>,
     /// Without one, all that follows is only what was last known.
     pub controller: Option<i32>,
     pub voters: Vec<i32>,
@@ -97,6 +99,8 @@ pub struct BrokerStatus {
     pub hold_down_s: u64,
     /// The other brokers have no room for its copies, so they could not all be rebuilt or drained.
     pub irreplaceable: bool,
+    /// The cluster versions that it supports.
+    pub versions: Option<Versions>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +206,7 @@ impl Status {
                 lapses: broker.health.lapses,
                 hold_down_s: broker.health.hold_down.as_secs(),
                 irreplaceable: broker.is_irreplaceable,
+                versions: Some(broker.versions),
             }
         });
         let brokers: Vec<_> = brokers.collect();
@@ -216,6 +221,7 @@ impl Status {
             seen_by: from.me.0,
             registered: from.registered,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            cluster_version: (from.image.index > 0).then_some(from.image.version),
             controller: from.quorum.controller.map(|id| id.0),
             voters,
             partitions,

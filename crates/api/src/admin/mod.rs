@@ -12,6 +12,7 @@ mod errands;
 mod gate;
 mod incremental_alter_configs;
 mod unregister_broker;
+mod update_features;
 
 use std::collections::BTreeSet;
 

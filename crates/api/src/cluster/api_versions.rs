@@ -1,11 +1,14 @@
 //! ApiVersions, the first request on a connection.
 
+use shoal_base::{Version, Versions};
 use shoal_wire::ErrorCode;
-use shoal_wire::messages::api_versions_response::ApiVersion;
+use shoal_wire::messages::api_versions_response::{ApiVersion, FinalizedFeatureKey, SupportedFeatureKey};
 use shoal_wire::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use crate::handler::{Call, Handler};
-use crate::{Api, supported_versions};
+use crate::{Api, supported_versions, table};
+
+const FEATURES_SINCE: i16 = 3;
 
 impl Handler for ApiVersionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -26,7 +29,12 @@ impl Handler for ApiVersionsRequest {
                 None
             }
         };
-        api.connections.respond(call.to, &response(error));
+        let active = call.replicas.image().version;
+        let mut response = response(error, active);
+        if call.to.header.version >= FEATURES_SINCE {
+            add_features(&mut response, api.versions, active);
+        }
+        api.connections.respond(call.to, &response);
     }
 }
 
@@ -35,17 +43,33 @@ pub(crate) struct TooNew;
 
 impl Handler for TooNew {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections.respond(call.to, &response(Some(ErrorCode::UnsupportedVersion)));
+        api.connections
+            .respond(call.to, &response(Some(ErrorCode::UnsupportedVersion), call.replicas.image().version));
     }
 }
 
-fn response(error: Option<ErrorCode>) -> ApiVersionsResponse {
-    let apis = supported_versions().map(|(key, versions)| {
-        ApiVersion::default()
-            .with_api_key(key)
-            .with_min_version(*versions.start())
-            .with_max_version(*versions.end())
-    });
+fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active: Version) {
+    let supported = SupportedFeatureKey::default()
+        .with_name(Version::FEATURE.into())
+        .with_min_version(supported.oldest.0.into())
+        .with_max_version(supported.newest.0.into());
+    let finalized = FinalizedFeatureKey::default()
+        .with_name(Version::FEATURE.into())
+        .with_min_version_level(active.0.into())
+        .with_max_version_level(active.0.into());
+    (response.supported_features, response.finalized_features) = (vec![supported], vec![finalized]);
+    // It only rises, so it can be its own epoch.
+    response.finalized_features_epoch = active.0.into();
+}
+
+fn response(error: Option<ErrorCode>, active: Version) -> ApiVersionsResponse {
+    let apis =
+        supported_versions().filter(|&(key, _)| table::exists_in(active, key)).map(|(key, versions)| {
+            ApiVersion::default()
+                .with_api_key(key)
+                .with_min_version(*versions.start())
+                .with_max_version(*versions.end())
+        });
     ApiVersionsResponse::default()
         .with_error_code(error.map_or(0, |error| error.code()))
         .with_api_keys(apis.collect())

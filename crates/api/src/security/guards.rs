@@ -83,6 +83,7 @@ on_cluster!(ListPartitionReassignmentsRequest, Describe);
 on_cluster!(DescribeAclsRequest, Describe);
 on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
 on_cluster!(UnregisterBrokerRequest, Alter);
+on_cluster!(UpdateFeaturesRequest, Alter);
 
 on_cluster!(AlterPartitionReassignmentsRequest, Alter, |request, code| {
     let result = ReassignablePartitionResponse::default().with_error_code(code);

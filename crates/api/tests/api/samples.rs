@@ -146,6 +146,13 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
             let drain = serde_json::to_vec(&shoal_view::Question::Drain { broker: 1, cancel: false });
             to.visit(EnvelopeRequest::default().with_request_data(drain.unwrap().into()))
         }
+        ApiKey::UpdateFeatures => {
+            let update =
+                update_features_request::FeatureUpdateKey::default().with_feature("shoal.version".into());
+            to.visit(
+                UpdateFeaturesRequest::default().with_feature_updates(vec![update.with_max_version_level(9)]),
+            )
+        }
         ApiKey::UnregisterBroker => to.visit(UnregisterBrokerRequest::default()),
 
         ApiKey::ApiVersions => to.visit(ApiVersionsRequest::default()),

@@ -2,6 +2,8 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use shoal_api::{Malformed, Request, supported_versions};
+use shoal_base::Version;
+use shoal_metadata::Record;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
 
@@ -50,6 +52,21 @@ fn old_librdkafka_finds_the_versions_that_turn_its_features_on() {
         let api = response.api_keys.iter().find(|api| api.api_key == key as i16).unwrap();
         assert!((api.min_version..=api.max_version).contains(&version), "{key:?} {version}");
     }
+}
+
+#[test]
+fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
+    let mut cluster = Cluster::new(1);
+    cluster.commit([Record::VersionRaised(Version(10))]);
+    let [feature] = &cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features[..] else {
+        panic!()
+    };
+    assert_eq!((&*feature.name, feature.max_version_level), ("shoal.version", 10));
+
+    cluster.commit([Record::VersionRaised(Version(8))]);
+    let client = cluster.connect(0);
+    cluster.send(client, 12, &MetadataRequest::default());
+    assert!(cluster.frame(client).is_none());
 }
 
 #[test]

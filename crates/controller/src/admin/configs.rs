@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::TopicId;
-use shoal_metadata::{ConfigKind, ListEdit, Record, RefusalKind, Settings, TopicConfig};
+use shoal_metadata::{ConfigKind, ListEdit, Record, RefusalKind, Settings, TopicConfig, check_keys_exist_in};
 
 use super::{Answer, find_topic, refuse};
 use crate::draft::Draft;
@@ -14,6 +14,7 @@ type Changes = BTreeMap<String, Option<String>>;
 pub fn topic(draft: &mut Draft, id: TopicId, changes: Changes, replace: bool) -> Answer {
     let topic = find_topic(draft.image(), id)?;
     let config = TopicConfig::parse(merge(&topic.config.given, changes, replace))?;
+    check_keys_exist_in(draft.image().version, &config.given)?;
     if config != topic.config {
         let note = format!("topic {} now has {}", topic.name, in_words(&config.given));
         draft.push(Record::TopicConfigured(id, Box::new(config)));
@@ -53,6 +54,7 @@ fn edited(list: &str, edit: &ListEdit) -> String {
 
 pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
     let settings = Settings::parse(merge(&draft.image().settings().given, changes, replace))?;
+    check_keys_exist_in(draft.image().version, &settings.given)?;
     if settings != *draft.image().settings() {
         let note = format!("the cluster now has {}", in_words(&settings.given));
         draft.push(Record::SettingsChanged(Box::new(settings)));

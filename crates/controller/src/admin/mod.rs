@@ -9,6 +9,7 @@ pub(crate) mod queue;
 mod quotas;
 mod size_limit;
 mod topics;
+mod versions;
 mod warrants;
 
 use std::net::IpAddr;
@@ -106,6 +107,7 @@ impl<'a> Desk<'a> {
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
             Admin::Gone { broker, since } => absentees::give_up_on_request(draft, broker, since),
+            Admin::RaiseVersion(to) => versions::raise(draft, to),
             Admin::RetireAddress(ip) => retire_address(draft, ip),
             Admin::SetCredential { user, hash, credential } => {
                 access::set_credential(draft, user, hash, credential)

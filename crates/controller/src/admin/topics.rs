@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
-use shoal_metadata::{Image, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig};
+use shoal_metadata::{
+    Image, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig, check_keys_exist_in,
+};
 
 use super::{Answer, check_assignment, find_topic, refuse};
 use crate::draft::Draft;
@@ -39,6 +41,7 @@ pub fn create(
     let image = draft.image();
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
+    check_keys_exist_in(draft.image().version, &config.given)?;
     names::check_free(image, &name)?;
     let assignment = assign(image, layout, None, partitions)?;
 

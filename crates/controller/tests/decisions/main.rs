@@ -11,6 +11,7 @@ mod repair;
 mod room;
 mod scale;
 mod traffic;
+mod versions;
 mod voters;
 mod warrants;
 mod world;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict, Versions};
 use shoal_controller::Controller;
 use shoal_metadata::{
     Admin, AgeClock, Delta, DiskUsage, Endpoint, Image, InSyncProposal, LogReport, NewPartitions, Partition,
@@ -32,6 +32,8 @@ pub struct World {
     reported: (u64, usize),
     incarnations: u64,
     pub age: AgeClock,
+    /// Of the brokers that start from now on.
+    pub versions: Versions,
 }
 
 pub fn ids(brokers: impl IntoIterator<Item = i32>) -> Vec<BrokerId> {
@@ -62,6 +64,7 @@ impl World {
             reported: (0, 0),
             incarnations,
             age: AgeClock::default(),
+            versions: Versions::SUPPORTED,
         };
         (0..).zip(racks).for_each(|(id, rack)| world.queue_start(id, format!("rack{rack}")));
         world.commit();
@@ -234,7 +237,7 @@ impl World {
         self.controller.handle_request(
             self.now,
             registration.sender(),
-            Request::Register { registration, replaces },
+            Request::Register { registration, replaces, versions: self.versions },
         );
     }
 

@@ -227,6 +227,11 @@ fn admin(s: &Shape) -> Built {
         ApiKey::DescribeCluster => {
             request!(s, DescribeClusterRequest, include_cluster_authorized_operations: s.switch)
         }
+        ApiKey::UpdateFeatures => {
+            use update_features_request::*;
+            let update = |name| with!(FeatureUpdateKey, feature: name, max_version_level: s.number as i16);
+            request!(s, UpdateFeaturesRequest, feature_updates: s.names(update))
+        }
         ApiKey::UnregisterBroker => request!(s, UnregisterBrokerRequest, broker_id: BrokerId(s.number)),
         _ => return None,
     })

@@ -9,12 +9,29 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use settings::Settings;
+use shoal_base::Version;
 pub use topic::TopicConfig;
 
 use crate::{Refusal, RefusalKind};
 
 /// Every broker keeps every value, and none that makes sense is longer.
 const LONGEST_VALUE: usize = 1024;
+
+/// The keys that came after the first cluster version, each with its own. A broker that is older would not act on one.
+/// A new value of an old key needs a new key too, since that broker could not even read it.
+const LATER_KEYS: &[(&str, Version)] = &[];
+
+/// The cluster version from which a key of a topic or of the cluster may be given.
+fn since(name: &str) -> Version {
+    LATER_KEYS.iter().find(|(key, _)| *key == name).map_or(Version::FIRST, |&(_, version)| version)
+}
+
+/// Refuses the keys that the active cluster version does not have yet.
+pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) -> Result<(), Refusal> {
+    let Some(name) = given.keys().find(|name| since(name) > active) else { return Ok(()) };
+    let message = format!("{name} needs cluster version {}; see `shoal raise-version`.", since(name));
+    Err(Refusal::new(RefusalKind::InvalidConfig, message))
+}
 
 /// The types that Kafka's clients know a value by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,5 @@
 //! What control planes send each other. The driver proves that it came from a holder of the secret; the
-//! envelope says from whom, and of which cluster.
+//! envelope says from whom, of which cluster, and in which cluster version.
 
 use std::net::SocketAddr;
 use std::sync::Once;
@@ -7,22 +7,21 @@ use std::sync::Once;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterId, Sender};
+use shoal_base::{ClusterId, Sender, Version, decode, decode_next, encode};
 use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
+use super::{ControlOutput, ControlPlane};
 
-/// Raised when a message changes in a way that older brokers cannot skip.
-const VERSION: u8 = 1;
-
-#[derive(Serialize, Deserialize)]
-pub struct Envelope<T> {
-    version: u8,
+/// It comes before the body, and never changes, so that a broker of any age can read it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The active one, as far as the sender knows. A broker that has no metadata yet speaks the first.
+    pub version: Version,
     /// `None` from a broker that has not found its cluster yet.
     pub cluster: Option<ClusterId>,
     pub from: Sender,
-    pub body: T,
 }
 
 /// The body of everything but gossip. New variants go at the end.
@@ -58,19 +57,24 @@ pub struct Errand {
     pub token: u64,
 }
 
-pub fn seal<T: Serialize>(cluster: Option<ClusterId>, from: Sender, body: T) -> Bytes {
-    shoal_base::encode(&Envelope { version: VERSION, cluster, from, body }).into()
-}
-
-pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {
-    static TOLD: Once = Once::new();
-    let envelope =
-        Some(bytes).filter(|it| it.first() == Some(&VERSION)).and_then(|it| shoal_base::decode(it).ok());
-    if envelope.is_none() {
-        // Its sender has proved the secret, so this is no noise.
-        TOLD.call_once(|| {
-            tracing::warn!("ignoring messages from another version of Shoal; run the same everywhere")
-        });
+impl ControlPlane {
+    pub(super) fn seal(&self, body: &impl Serialize) -> Bytes {
+        encode(&(Envelope { version: self.image().version, cluster: self.cluster(), from: self.me }, body))
+            .into()
     }
-    envelope
+
+    pub(super) fn open<T: DeserializeOwned>(&mut self, mut bytes: &[u8]) -> Option<(Envelope, T)> {
+        static TOLD: Once = Once::new();
+        let envelope: Envelope = decode_next(&mut bytes).ok()?;
+        if let Err(reason) = self.life.check_not_outdated(envelope.version) {
+            if self.cluster().is_none() || self.cluster() == envelope.cluster {
+                self.outputs.push(ControlOutput::Exit(Err(reason)));
+            }
+            return None;
+        }
+        // Its sender has proved the secret, so this is no noise.
+        let warn =
+            || tracing::warn!("ignoring messages from broker {} that cannot be read", envelope.from.id);
+        Some((envelope, decode(bytes).inspect_err(|_| TOLD.call_once(warn)).ok()?))
+    }
 }

@@ -8,7 +8,7 @@ use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::Request;
 
 use super::echoes::Echo;
-use super::envelope::{self, Envelope, Letter};
+use super::envelope::{Envelope, Letter};
 use super::{ControlOutput, ControlPlane};
 use crate::{FromData, ToData};
 
@@ -35,14 +35,14 @@ impl ControlPlane {
     pub fn handle(&mut self, now: Now, input: ControlInput) {
         match input {
             ControlInput::Datagram(bytes) => {
-                if let Some(envelope) =
-                    envelope::open(&bytes).filter(|envelope| self.is_ours(envelope.cluster))
+                if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes)
+                    && self.is_ours(cluster)
                 {
-                    self.membership.handle_message(now, envelope.from, envelope.body, Way::Udp);
+                    self.membership.handle_message(now, from, body, Way::Udp);
                 }
             }
             ControlInput::Message(bytes) => {
-                if let Some(Envelope { from, cluster, body, .. }) = envelope::open(&bytes) {
+                if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes) {
                     self.membership.handle_sign_of_life(from);
                     self.handle_letter(now, from, cluster, body);
                 }

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Version, Versions, earliest};
 use shoal_metadata::{Claim, Duty, Image, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
@@ -37,6 +37,7 @@ pub enum Step {
 
 pub struct Life {
     me: Registration,
+    versions: Versions,
     frames_told: Option<u64>,
     registered: bool,
     /// When we last saw our entry.
@@ -58,9 +59,10 @@ struct Twin {
 }
 
 impl Life {
-    pub fn new(me: Registration) -> Self {
+    pub fn new(me: Registration, versions: Versions) -> Self {
         Self {
             me,
+            versions,
             frames_told: None,
             registered: false,
             was_draining: false,
@@ -74,6 +76,25 @@ impl Life {
 
     pub fn has_handed_over(&self) -> bool {
         self.handed_over
+    }
+
+    /// `active` is a version that the cluster has reached. A broker that is too old for it can only exit.
+    pub fn check_not_outdated(&self, active: Version) -> Result<(), String> {
+        if active <= self.versions.newest {
+            return Ok(());
+        }
+        Err(format!(
+            "the cluster version is {active}, and this Shoal supports only {}; upgrade it",
+            self.versions
+        ))
+    }
+
+    /// One that is too new can wait, since its metadata may only be behind.
+    pub fn waiting_for(&self, image: &Image) -> Option<String> {
+        let (active, oldest) = (image.version, self.versions.oldest);
+        (active < oldest).then(|| {
+            format!("waiting for cluster version {oldest}; this Shoal does not support {active}, so run an older one until that is raised")
+        })
     }
 
     /// This comes before the first checkup, and so before the broker registers.
@@ -179,15 +200,17 @@ impl Life {
 
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
-        let registration = self.me.clone();
+        let (registration, versions) = (self.me.clone(), self.versions);
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
-            _ if self.me.floating_ip.is_none() => return Some(Request::Register { registration, replaces }),
+            _ if self.me.floating_ip.is_none() => {
+                return Some(Request::Register { registration, replaces, versions });
+            }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
             OwnAddress::AddedIn(epoch) => Some(epoch),
         };
-        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in })))
+        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in, versions })))
     }
 
     fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -222,7 +245,7 @@ mod tests {
                 disk: None,
                 floating_ip: None,
             };
-            let (mut life, mut image) = (Life::new(me.clone()), Image::default());
+            let (mut life, mut image) = (Life::new(me.clone(), Versions::SUPPORTED), Image::default());
             let mut step_after = |record| {
                 image.apply(record, &mut Delta::default());
                 let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();

@@ -121,7 +121,7 @@ impl ControlPlane {
             office: None,
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
-            life: Life::new(registration),
+            life: Life::new(registration, config.versions),
             refusals: refusals::RefusalReports::default(),
             vitals: Vitals::default(),
             hang_ups: HangUps::default(),
@@ -214,6 +214,9 @@ impl ControlPlane {
             if self.life.is_reverted(self.quorum.image()) {
                 return outputs.push(exit_of_a_reverted_run());
             }
+            if let Err(reason) = self.life.check_not_outdated(self.image().version) {
+                return outputs.push(ControlOutput::Exit(Err(reason)));
+            }
             self.spread_news(now);
             self.poll_membership(now);
             self.poll_addresses(now);
@@ -256,7 +259,11 @@ impl ControlPlane {
     }
 
     fn waiting_for(&self) -> Option<String> {
-        self.quorum.waiting_for().or_else(|| self.addresses.waiting_for(self.image()))
+        self.quorum.waiting_for().or_else(|| self.obstacle_to_admission())
+    }
+
+    fn obstacle_to_admission(&self) -> Option<String> {
+        self.life.waiting_for(self.image()).or_else(|| self.addresses.waiting_for(self.image()))
     }
 
     fn begin_checkup(&mut self, now: Moment) {
@@ -283,12 +290,8 @@ impl ControlPlane {
             match output {
                 quorum::Output::Send { to, message } => {
                     last.take_if(|(sent, _)| *sent != message);
-                    let (_, sealed) = last.get_or_insert_with(|| {
-                        (
-                            message.clone(),
-                            envelope::seal(self.quorum.cluster(), self.me, Letter::Quorum(message)),
-                        )
-                    });
+                    let (_, sealed) =
+                        last.get_or_insert_with(|| (message.clone(), self.seal(&Letter::Quorum(message))));
                     self.outputs.push(ControlOutput::Message(to, sealed.clone()));
                 }
                 quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
@@ -344,7 +347,9 @@ impl ControlPlane {
     }
 
     fn poll_membership(&mut self, now: Now) {
-        let Some(cluster) = self.quorum.cluster() else { return };
+        if self.cluster().is_none() {
+            return;
+        }
         let mut outputs = Vec::new();
         self.membership.poll(now, &mut outputs);
         for output in outputs {
@@ -353,8 +358,7 @@ impl ControlPlane {
                     self.post(to, &Letter::Datagram(message))
                 }
                 membership::Output::Send { to, message, way: Way::Udp } => {
-                    self.outputs
-                        .push(ControlOutput::Datagram(to, envelope::seal(Some(cluster), self.me, message)));
+                    self.outputs.push(ControlOutput::Datagram(to, self.seal(&message)));
                 }
                 membership::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 membership::Output::Lost(broker) => {
@@ -447,7 +451,7 @@ impl ControlPlane {
     }
 
     fn complain_if_waiting(&mut self, now: Moment) {
-        if self.status.controller.is_some() && self.addresses.waiting_for(self.image()).is_none() {
+        if self.status.controller.is_some() && self.obstacle_to_admission().is_none() {
             self.complain_at = None;
         } else if *self.complain_at.get_or_insert(now + FIRST_COMPLAINT) <= now {
             self.complain_at = Some(now + NEXT_COMPLAINT);
@@ -483,7 +487,7 @@ impl ControlPlane {
     }
 
     fn post(&mut self, to: SocketAddr, letter: &Letter) {
-        self.outputs.push(ControlOutput::Message(to, envelope::seal(self.quorum.cluster(), self.me, letter)));
+        self.outputs.push(ControlOutput::Message(to, self.seal(letter)));
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use shoal_base::{ClusterId, Incarnation, encode};
-use shoal_disk::{Disk, File, Reserve};
+use shoal_base::{ClusterId, Incarnation, Version, encode};
+use shoal_disk::{Disk, File, Reserve, raise_format};
 
 use super::{IDENTITY, Identity, LOG, Origin, Step, frames, memo};
 use crate::log::Position;
@@ -14,6 +14,8 @@ pub struct Job(pub(super) Box<Writes>);
 
 #[derive(Debug)]
 pub(super) struct Writes {
+    /// A cluster version that the folder may not be marked with yet.
+    pub new_version: Option<Version>,
     pub identity: Identity,
     pub identity_changed: bool,
     pub witnessed_changed: bool,
@@ -69,6 +71,9 @@ impl Job {
 
 impl Writes {
     fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
+        if let Some(version) = self.new_version {
+            raise_format(disk, version)?;
+        }
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
         if let Some((_, step)) = &self.log {
             memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared, self.applied);

@@ -6,6 +6,7 @@
 
 use std::io;
 
+use serde::de::DeserializeOwned;
 use shoal_base::{BrokerId, ClusterId, decode};
 use shoal_disk::Disk;
 
@@ -22,6 +23,10 @@ pub enum StartError {
         "the data folder was written by a newer Shoal (metadata format {0}); run that version or a later one"
     )]
     TooNew(u32),
+    #[error(
+        "the metadata in the data folder is sound, but was written by another version of Shoal; run that version"
+    )]
+    Undecodable,
     #[error(
         "the data folder belongs to broker {found}, not {given}; pass --id {found} or another --data-dir"
     )]
@@ -66,7 +71,9 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     let names = disk.list()?;
     let read = |name| names.iter().any(|it| it == name).then(|| read_whole(disk, name)).transpose();
     let (identity_file, log_file) = (read(IDENTITY)?, read(LOG)?);
-    let (filed, logged) = (identity_in(identity_file.as_deref())?, identity_in(log_file.as_deref())?);
+    let spare = identity_file.as_deref().map(|file| &file[file.len() / 2..]);
+    let filed = identity_in(identity_file.as_deref())?.or(identity_in(spare)?);
+    let logged = identity_in(log_file.as_deref())?;
     let Some(identity) = filed.clone().or(logged) else {
         return match (identity_file.is_some() || log_file.is_some(), config.join.is_empty()) {
             (true, true) => Err(StartError::Destroyed),
@@ -149,12 +156,14 @@ fn payload(frame: Option<frames::Frame<'_>>) -> Result<Option<&[u8]>, StartError
     }
 }
 
-/// The file's first frame, or else its second half, where the identity file has its spare copy.
+/// In the first frame.
 fn identity_in(file: Option<&[u8]>) -> Result<Option<Identity>, StartError> {
-    let mut file = file.unwrap_or_default();
-    let mut spare = &file[file.len() / 2..];
-    let frame = frames::take(&mut file).or_else(|| frames::take(&mut spare));
-    Ok(payload(frame)?.and_then(|bytes| decode(bytes).ok()))
+    decoded(file.and_then(|mut file| frames::take(&mut file)))
+}
+
+/// A frame whose checksums hold is no damage, whatever it says, so nothing may be cut or fetched anew on its account.
+fn decoded<T: DeserializeOwned>(frame: Option<frames::Frame<'_>>) -> Result<Option<T>, StartError> {
+    payload(frame)?.map(|bytes| decode(bytes).map_err(|_| StartError::Undecodable)).transpose()
 }
 
 fn halves_match(file: &[u8]) -> bool {
@@ -165,14 +174,14 @@ fn halves_match(file: &[u8]) -> bool {
 /// It follows the log's copy of the identity.
 fn take_snapshot(rest: &mut &[u8]) -> Result<Option<State>, StartError> {
     let snapshot = payload(frames::take(rest))?.and(payload(frames::take(rest))?);
-    Ok(snapshot.and_then(|bytes| unpack(bytes).ok()))
+    snapshot.map(|bytes| unpack(bytes).map_err(|_| StartError::Undecodable)).transpose()
 }
 
 /// Leaves in `rest` what could not be used.
 fn replay(mut stored: Stored, rest: &mut &[u8], birth: Option<u64>) -> Result<Stored, StartError> {
     loop {
         let mut beyond = *rest;
-        let step = payload(frames::take(&mut beyond))?.and_then(|bytes| decode::<Step>(bytes).ok());
+        let step = decoded::<Step>(frames::take(&mut beyond))?;
         let fits = |Step { promise, run, .. }: &Step| {
             stored.log.position(run.after.index) == Some(run.after)
                 && run.is_possible_in(promise.term)

@@ -4,7 +4,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{Moment, Threshold, mark, threshold};
+use shoal_base::{Moment, Threshold, Version, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
@@ -41,6 +41,8 @@ pub struct Writer {
     identity_changed: bool,
     witnessed_changed: bool,
     need: Need,
+    /// The folder's format is at least this.
+    marked: Version,
     /// Entries up to here are the same in memory as in the jobs handed out.
     unchanged_through: u64,
     /// The commit index in the last step that this run handed out.
@@ -68,6 +70,7 @@ impl Writer {
             identity_changed,
             witnessed_changed: false,
             need: Need::Nothing,
+            marked: Version::FIRST,
             unchanged_through: u64::MAX,
             stored_commit: 0,
             file_bytes: 0,
@@ -174,7 +177,9 @@ impl Writer {
             self.is_advisory = log.is_none() && !identity_changed;
             let reserve_bytes = if log.is_some() { self.reserve_bytes() } else { IDENTITY_RESERVE_BYTES };
             let (identity, reserve) = (self.identity.clone(), self.reserve.clone());
+            let new_version = Some(state.image.version).filter(|&version| version > self.marked);
             Job(Box::new(Writes {
+                new_version,
                 identity,
                 identity_changed,
                 witnessed_changed,
@@ -236,6 +241,7 @@ impl Writer {
         match done.outcome {
             Ok(file_bytes) => {
                 self.finished = self.started;
+                self.marked = done.job.0.new_version.unwrap_or(self.marked);
                 let Some(((place, step), file_bytes)) = done.job.0.log.zip(file_bytes) else {
                     return Ok(None);
                 };

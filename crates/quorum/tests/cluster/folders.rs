@@ -80,10 +80,34 @@ fn a_folder_of_another_broker_or_format_or_pinned_cluster_is_refused() {
     world.machines[1].pinned = Some(ClusterId::default());
     assert!(matches!(world.try_start(1), Err(StartError::OtherCluster { .. })));
 
-    let mut header = [2, 0, crc32c(&[])].map(u32::to_le_bytes).concat();
-    header.extend(crc32c(&header).to_le_bytes());
-    world.machines[2].disk.open("log").unwrap().write_at(0, &header).unwrap();
+    world.machines[2].disk.open("log").unwrap().write_at(0, &empty_frame(2)).unwrap();
     assert!(matches!(world.try_start(2), Err(StartError::TooNew(2))));
+}
+
+fn empty_frame(version: u32) -> Vec<u8> {
+    let mut header = [version, 0, crc32c(&[])].map(u32::to_le_bytes).concat();
+    header.extend(crc32c(&header).to_le_bytes());
+    header
+}
+
+#[test]
+fn a_sound_frame_that_does_not_decode_is_not_taken_for_damage() {
+    let mut world = World::formed(1, 3, 3);
+    let sound = world.machines[2].disk.copy();
+    // Where the identity, the snapshot and the next step would be.
+    for position in [0, size_of(&sound, "identity") / 2, size_of(&sound, "log")] {
+        let (disk, mut identity) = (sound.copy(), vec![0; size_of(&sound, "identity") as usize / 2]);
+        disk.open("identity").unwrap().read_at(0, &mut identity).unwrap();
+        let log = disk.open("log").unwrap();
+        if position == identity.len() as u64 {
+            log.write_at(0, &identity).unwrap();
+        }
+        log.write_at(position, &empty_frame(1)).unwrap();
+        let before = disk.files();
+        world.machines[2].disk = disk.clone();
+        assert!(matches!(world.try_start(2), Err(StartError::Undecodable)), "{position}");
+        assert_eq!(disk.files(), before);
+    }
 }
 
 #[test]

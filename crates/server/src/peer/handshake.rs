@@ -21,10 +21,8 @@ use super::secret::{TAG_BYTES, Tag};
 use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
-/// Counts the changes after which old and new brokers cannot work together, though their folders are the same.
-const CHANGES_TO_MESSAGES: u8 = 0;
-/// Brokers send each other what they store, so it also rises with the folder's format.
-const VERSION: u8 = crate::folder::FORMAT + CHANGES_TO_MESSAGES;
+/// Of the handshake and the seals. It does not rise with the cluster version, which each message names for itself.
+const VERSION: u8 = 9;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 /// The flags of a greeting.
 const WOULD_ENCRYPT: u8 = 1;
@@ -42,7 +40,9 @@ pub enum Lane {
 pub enum Failure {
     #[error("it does not speak the protocol of a Shoal peer port")]
     Stranger,
-    #[error("it speaks version {0} of the peer protocol, and this broker speaks version {VERSION}")]
+    #[error(
+        "it speaks version {0} of the peer protocol, and this broker speaks version {VERSION}; upgrade the older one"
+    )]
     Version(u8),
     #[error("it has a different SHOAL_CLUSTER_SECRET")]
     Secret,

@@ -12,6 +12,7 @@ mod group;
 mod losses;
 mod produce;
 mod quota;
+mod raise_version;
 mod retire_address;
 mod settings;
 mod status;
@@ -56,6 +57,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
+    /// End an upgrade: turn on what the new binaries can do, and give up the way back
+    RaiseVersion(raise_version::Args),
     /// Let go of the floating address of a broker that is down
     RetireAddress(retire_address::Args),
     /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
@@ -96,6 +99,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::RaiseVersion(args) => raise_version::run(args),
             Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
             Self::Losses(args) => losses::run(args),

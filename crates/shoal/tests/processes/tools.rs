@@ -11,6 +11,7 @@ use crate::harness::{Cluster, Expect, PATIENCE, eventually};
 
 const TOPICS: &str = "TopicCommand";
 const CONFIGS: &str = "ConfigCommand";
+const FEATURES: &str = "FeatureCommand";
 const GROUPS: &str = "consumer.group.ConsumerGroupCommand";
 const CONSUMER: &str = "consumer.ConsoleConsumer";
 const REASSIGN: &str = "reassign.ReassignPartitionsCommand";
@@ -60,6 +61,20 @@ fn topics_are_created_grown_and_deleted() {
     cluster.tool(TOPICS, "--describe", &["PartitionCount: 5 ReplicationFactor: 3", "retention.ms=7000"]);
     cluster.tool(TOPICS, "--delete --topic trips", &[]);
     assert!(!cluster.tool(TOPICS, "--list", &[]).contains("trips"));
+}
+
+#[test]
+fn the_cluster_version_is_a_feature() {
+    let cluster = Cluster::of(1);
+    cluster.tool(
+        FEATURES,
+        "describe",
+        &["Feature: shoal.version SupportedMinVersion: 9", "FinalizedVersionLevel: 9"],
+    );
+    cluster.tool(FEATURES, "upgrade --feature shoal.version=9", &["shoal.version was upgraded to 9"]);
+    let refusal = cluster.start_tool(FEATURES, "upgrade --feature shoal.version=99", "").fails();
+    assert!(refusal.contains("Cluster version 99 is not supported by broker 0"), "{refusal}");
+    assert!(cluster.shell("shoal raise-version 9; ! shoal raise-version 8").contains("cannot be lowered"));
 }
 
 #[test]

@@ -64,6 +64,7 @@ pub fn note_command(admin: &Admin) {
         Admin::SetCredential { .. } => mark!("operator: changes a user"),
         Admin::AcknowledgeLosses(_) => mark!("operator: acknowledges losses"),
         Admin::ChangeQuotas { .. } => mark!("operator: changes a quota"),
+        Admin::RaiseVersion(_) => mark!("operator: raises the cluster version"),
         Admin::RetireAddress(_) => mark!("operator: retires a floating address"),
         Admin::CreateAcl(_) => mark!("operator: grants a right"),
         Admin::DeleteAcls(_) => mark!("operator: takes rights away"),

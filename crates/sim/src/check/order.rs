@@ -118,6 +118,8 @@ fn check_succession(earlier: &Image, later: &Image) {
     });
     if earlier.cluster != later.cluster
         || earlier.next_topic_id() > later.next_topic_id()
+        || earlier.version > later.version
+        || later.brokers().any(|it| !it.versions.contains(later.version))
         || !partitions_grew
         || !brokers_grew
     {

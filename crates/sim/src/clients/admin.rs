@@ -13,13 +13,14 @@ use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, D
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::update_features_request::FeatureUpdateKey;
 use kafka_protocol::messages::{
     AlterPartitionReassignmentsRequest, CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest,
     DeleteTopicsRequest, DescribeConfigsRequest, ElectLeadersRequest, EnvelopeRequest,
-    IncrementalAlterConfigsRequest, ProduceRequest, UnregisterBrokerRequest,
+    IncrementalAlterConfigsRequest, ProduceRequest, UnregisterBrokerRequest, UpdateFeaturesRequest,
 };
 use kafka_protocol::protocol::Request;
-use shoal_base::{BrokerId, Offset};
+use shoal_base::{BrokerId, Offset, Version};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_view::Status;
 use tracing::info;
@@ -197,6 +198,16 @@ impl Sim {
         info!("* b{broker} is drained");
         let request = UnregisterBrokerRequest::default().with_broker_id(broker.0.into());
         outcome(self.connect(at).call(&request, 0, secs(2)).await?.error_code)
+    }
+
+    /// Asks once.
+    pub async fn raise_version(&self, to: Version) -> Result<(), Trouble> {
+        info!("* the cluster version is raised to {to}");
+        let update = FeatureUpdateKey::default()
+            .with_feature(Version::FEATURE.into())
+            .with_max_version_level(to.0.into());
+        let request = UpdateFeaturesRequest::default().with_feature_updates(vec![update]);
+        outcome(self.connect(self.any_broker()).call(&request, 2, secs(2)).await?.error_code)
     }
 
     /// Asks once, as `shoal retire-address` does, about the address that this broker should have.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_auth::Entropy;
-use shoal_base::{BrokerId, Incarnation};
+use shoal_base::{BrokerId, Incarnation, Versions};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::{
@@ -36,6 +36,8 @@ pub struct Machine {
     pub uplink: Uplink,
     /// How many times as long as usual its processor takes for clients' requests.
     pub slowness: u32,
+    /// Those of the binary that its broker is started from.
+    pub versions: Versions,
     /// The `--take-over` that its broker is started with.
     pub take_over: Option<u64>,
     /// Another machine's broker, whose `--id` this one is given by mistake.
@@ -76,6 +78,7 @@ impl Machine {
             starvation: None,
             uplink: Uplink::default(),
             slowness: 1,
+            versions: Versions::SUPPORTED,
             take_over: None,
             twin_of: None,
             reverts_to: None,
@@ -182,6 +185,7 @@ impl World {
             self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
         Config {
             registration,
+            versions: self.machine(id).versions,
             join,
             pinned: None,
             logs_of: Identity::read(&self.machine(id).device(Drive::Logs).disk)
@@ -252,7 +256,10 @@ impl World {
             return self.start(broker);
         }
         let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
-        let has_cause = if outcome.is_ok() { terminating } else { saw_failing_disk || is_twin };
+        let is_outdated =
+            says("upgrade it") && self.machine(broker).versions.newest < self.checks.order.newest.version;
+        let has_cause =
+            if outcome.is_ok() { terminating } else { saw_failing_disk || is_twin || is_outdated };
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }

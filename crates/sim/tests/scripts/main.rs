@@ -33,5 +33,6 @@ mod replicas;
 mod slow_brokers;
 mod stalls;
 mod starvation;
+mod upgrades;
 mod voters;
 mod without_udp;

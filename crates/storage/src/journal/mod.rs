@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, Threshold, mark, threshold};
+use shoal_base::{Moment, Threshold, Version, mark, threshold};
 use shoal_disk::{BLOCK, Disk, Reserve};
 
 use self::reach::Reach;
@@ -130,6 +130,9 @@ pub(crate) struct Journal {
     receipts: Receipts,
     /// The count of frames that the disk has been found to be short of, until its folder says so.
     short_of: Option<u64>,
+    /// The active cluster version, and the least that the folder is marked with.
+    version: Version,
+    marked: Version,
     /// Closed early by their size or by a checkpoint, or back from a full disk.
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
@@ -161,6 +164,8 @@ impl Journal {
             needs_receipt: false,
             receipts: Receipts::default(),
             short_of: None,
+            version: Version::FIRST,
+            marked: Version::FIRST,
             waiting: VecDeque::new(),
             weight: 0,
             in_flight: false,
@@ -193,9 +198,14 @@ impl Journal {
         self.short_of = Some(frames);
     }
 
-    /// A checkpoint counts the frames that it overtakes, so it must not come before that note either.
+    /// The next write marks the folder first.
+    pub fn set_version(&mut self, version: Version) {
+        self.version = version;
+    }
+
+    /// A checkpoint holds and counts the frames that it overtakes, so it must not come before that note or mark either.
     pub fn may_be_overtaken(&self) -> bool {
-        self.short_of.is_none() || self.synced == self.written
+        self.short_of.is_none() && self.marked >= self.version || self.synced == self.written
     }
 
     pub fn written(&self) -> Ticket {
@@ -333,6 +343,8 @@ impl Journal {
             receipts: self.receipts,
             short_of: self.short_of,
             has_noted_shortness: false,
+            version: self.version,
+            marked: self.marked,
             free_bytes: None,
             reserve_bytes: None,
             trouble: None,
@@ -344,7 +356,7 @@ impl Journal {
         if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
             self.prepared[write.frame.mark.file] = write.prepared;
         }
-        (self.named, self.receipts) = (write.named, write.receipts);
+        (self.named, self.receipts, self.marked) = (write.named, write.receipts, write.marked);
         self.short_of.take_if(|_| write.has_noted_shortness);
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffers = write.buffers;

@@ -88,8 +88,8 @@ impl<'a> Replay<'a> {
             self.left_at = self.left_at.or((mark.file != next.file).then_some(next.position));
             self.next = mark.after(size, is_shared);
             self.length += size;
-            let entries = shoal_base::decode(&payload)
-                .map_err(|_| io::Error::other("the journal was written by another version of Shoal"))?;
+            let entries =
+                shoal_base::decode(&payload).map_err(|_| io::Error::other(crate::OtherVersion("journal")))?;
             return Ok(Some(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) }));
         }
         not_found

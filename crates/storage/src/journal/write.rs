@@ -1,5 +1,6 @@
 //! The job that stores one frame.
 
+use shoal_base::Version;
 use shoal_base::mark;
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
@@ -35,6 +36,8 @@ pub(crate) struct Write {
     pub(super) receipts: Receipts,
     pub(super) short_of: Option<u64>,
     pub(super) has_noted_shortness: bool,
+    pub(super) version: Version,
+    pub(super) marked: Version,
     /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
     /// What is left of the reserve, if the write took some of it.
@@ -44,6 +47,15 @@ pub(crate) struct Write {
 
 impl Write {
     pub fn run(&mut self, disk: &dyn Disk) {
+        if self.marked < self.version {
+            if let Err(error) = shoal_disk::raise_format(disk, self.version) {
+                let may_pass = shoal_disk::is_out_of_files(&error);
+                self.trouble =
+                    Some(if may_pass { Trouble::Passing(error) } else { Trouble::of_write(error) });
+                return;
+            }
+            self.marked = self.version;
+        }
         if let Some(frames) = self.short_of {
             self.trouble = Identity::note_short_of(disk, frames).err();
             self.has_noted_shortness = self.trouble.is_none();

@@ -20,7 +20,8 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, earliest,
+    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, Version,
+    earliest,
 };
 use shoal_disk::Disk;
 
@@ -130,6 +131,11 @@ impl Store {
     /// Marks the folder as this cluster's, for [`Identity::read`] at later starts.
     pub fn dedicate_to(&mut self, cluster: ClusterId) {
         self.background.create(Identity::cluster_file(cluster));
+    }
+
+    /// The folder is marked with this cluster version before any later change is stored.
+    pub fn set_version(&mut self, version: Version) {
+        self.journal.set_version(version);
     }
 
     /// Marks the folder as one that has gone back, before it counts any further frame.

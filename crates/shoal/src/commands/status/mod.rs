@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use console::{StyledObject, style};
+use shoal_base::BrokerId;
 use shoal_client::Client;
-use shoal_metadata::words::{count, number};
+use shoal_metadata::words::{self, count, number};
 use shoal_view::{BrokerState, BrokerStatus, Health, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -136,9 +137,29 @@ fn facts(status: &Status) -> String {
     let spent = status.budget_spent_percent;
     let budget =
         (spent > 0).then(|| ("budget", format!("{spent}% spent on reactions that are only for speed")));
-    let lines =
-        facts.into_iter().chain(budget).map(|(name, fact)| format!("{:<12}{fact}", style(name).dim()));
+    let lines = facts
+        .into_iter()
+        .chain(version(status).map(|it| ("version", it)))
+        .chain(budget)
+        .map(|(name, fact)| format!("{:<12}{fact}", style(name).dim()));
     lines.collect::<Vec<_>>().join("\n")
+}
+
+fn version(status: &Status) -> Option<String> {
+    let active = status.cluster_version?;
+    let newest = |broker: &BrokerStatus| broker.versions.map_or(active, |it| it.newest);
+    let (of_all, of_any) =
+        (status.brokers.iter().map(newest).min()?, status.brokers.iter().map(newest).max()?);
+    let older =
+        Vec::from_iter(status.brokers.iter().filter(|it| newest(it) < of_any).map(|it| BrokerId(it.id)));
+    let mut text = active.to_string();
+    if !older.is_empty() {
+        text += &format!("; {of_any} awaits an upgrade of {}", words::brokers(&older));
+    }
+    if of_all > active {
+        text += &format!("; every broker is ready for `shoal raise-version {of_all}`");
+    }
+    Some(text)
 }
 
 fn brokers(status: &Status) -> Table {

@@ -1,7 +1,7 @@
 //! What an operator reads in each kind of trouble. `UPDATE_EXPECT=1` writes down what is printed now.
 
 use expect_test::expect;
-use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId};
+use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, Version, Versions};
 use shoal_metadata::{
     Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, Unreadable, VoterStatus,
 };
@@ -55,6 +55,20 @@ fn take_down(sample: &mut Sample, brokers: impl IntoIterator<Item = i32>, duty: 
 
 fn shown(sample: &Sample) -> String {
     console::strip_ansi_codes(&describe(&sample.status(), false)).into_owned()
+}
+
+#[test]
+fn an_upgrade_names_the_brokers_that_it_awaits_and_then_its_last_step() {
+    let mut sample = cluster(3);
+    sample.image.index = 1;
+    let mut after_upgrade_of = |id| {
+        let versions = Versions { oldest: Version(9), newest: Version(10) };
+        apply(&mut sample, [Record::VersionsReported(BrokerId(id), versions)]);
+        super::version(&sample.status()).unwrap()
+    };
+    assert_eq!(after_upgrade_of(0), "9; 10 awaits an upgrade of brokers 1 and 2");
+    assert_eq!(after_upgrade_of(1), "9; 10 awaits an upgrade of broker 2");
+    assert_eq!(after_upgrade_of(2), "9; every broker is ready for `shoal raise-version 10`");
 }
 
 #[test]

@@ -89,6 +89,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     4 "retention lengthened behind a replica's back" relent_unheard,
     2 "a quota imposed" impose_a_quota,
     3 "a user admitted and turned out" pass_a_user,
+    2 "upgrade, and a raise of the cluster version" upgrade,
     1 "topic grown" grow_topic,
     2 "leader forced" force_leader,
     1 "group moved and deleted" pass_a_group,
