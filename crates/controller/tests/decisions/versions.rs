@@ -40,7 +40,7 @@ fn a_broker_registers_only_if_it_supports_it() {
 
 #[test]
 fn no_config_is_taken_before_its_version() {
-    let mut world = World::with_one_partition(3);
+    let mut world = World::with_one_partition(4);
     let (name, value) = ("min.insync.replicas".to_owned(), "2".to_owned());
     let (changes, replace) = (|| [(name.clone(), Some(value.clone()))].into(), false);
     let partitions = NewPartitions::Placed { count: None, copies: None };

@@ -66,7 +66,7 @@ fn an_upgrade_names_the_brokers_that_it_awaits_and_then_its_last_step() {
         apply(&mut sample, [Record::VersionsReported(BrokerId(id), versions)]);
         super::version(&sample.status()).unwrap()
     };
-    assert_eq!(after_upgrade_of(0), "9; 10 awaits an upgrade of brokers 1 and 2");
+    assert_eq!(after_upgrade_of(0), "9; 10 awaits an upgrade of brokers 1, 2");
     assert_eq!(after_upgrade_of(1), "9; 10 awaits an upgrade of broker 2");
     assert_eq!(after_upgrade_of(2), "9; every broker is ready for `shoal raise-version 10`");
 }
