@@ -1,6 +1,5 @@
 //! Records and images lie on disks and pass between brokers of different versions. Their encoding follows from
-//! the order of fields and variants, so an innocent edit can change it. If one must, raise the formats that
-//! "Upgrades" in `docs/operations.md` lists.
+//! the order of fields and variants, so an innocent edit can change it. CONTRIBUTING.md says how to add to them.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -183,7 +182,7 @@ fn an_image_and_its_supplement_hold_all_that_records_have_said() {
     assert_eq!(image.supplement().into_iter().fold(frozen, apply), image);
 }
 
-/// An older broker exits on a kind that it does not know, so "Upgrades" says what a new one needs first.
+/// An older broker exits on a kind that it does not know, so a new one must wait for its cluster version.
 #[test]
 fn there_is_no_further_kind_of_record() {
     let error = |kind: usize| decode::<Record>(&[kind as u8]).unwrap_err().to_string();

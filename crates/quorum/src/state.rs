@@ -225,7 +225,7 @@ mod tests {
 
     const PARTITIONS: u32 = 200_000;
 
-    /// Images would differ from then on. No broker is sent one, since those of different formats refuse each other.
+    /// Images would differ from then on. No broker is sent one, since a new kind waits for its cluster version.
     #[test]
     fn a_record_of_the_next_version_is_never_skipped() {
         let (count, unknown_kind) = (1_u8, 127_u8);

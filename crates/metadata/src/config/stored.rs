@@ -1,5 +1,5 @@
 //! In the metadata log a config is only what was given, as text, and each broker works out the rest. So a new
-//! key changes no format: an older broker keeps it for those that know it. A default must never change.
+//! key changes no format, and one that has been retired is kept without effect. A default must never change.
 
 use std::collections::BTreeMap;
 

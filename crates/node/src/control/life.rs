@@ -31,7 +31,7 @@ pub struct Circumstances<'a> {
 }
 
 pub enum Step {
-    Ask(Request),
+    Ask(Box<Request>),
     Exit(Result<(), String>),
 }
 
@@ -155,7 +155,7 @@ impl Life {
             return None;
         }
         self.asked = Some((request.clone(), controller, now));
-        Some(Step::Ask(request))
+        Some(Step::Ask(request.into()))
     }
 
     pub fn deadline(&self) -> Option<Moment> {

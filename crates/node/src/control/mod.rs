@@ -416,7 +416,7 @@ impl ControlPlane {
         let address = self.addresses.own_address(now.at, image);
         let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
         match self.life.poll(now.at, &world) {
-            Some(life::Step::Ask(request)) => self.ask(now, request),
+            Some(life::Step::Ask(request)) => self.ask(now, *request),
             Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
             None => {}
         }
