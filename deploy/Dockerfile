@@ -1,8 +1,9 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t shoal .
+# From the repository's root: docker build -f deploy/Dockerfile --build-arg SHOAL_COMMIT=$(git rev-parse --short HEAD) -t shoal .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
+ARG SHOAL_COMMIT
 RUN cargo build --release --locked --package shoal
 
 FROM debian:bookworm-slim

@@ -3,6 +3,8 @@
 mod bugs;
 mod fresh;
 mod fuzz;
+mod licences;
+mod package;
 mod plant;
 mod tools;
 
@@ -19,6 +21,7 @@ name a task:
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
   cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see cases/cases)
   cargo xtask bugs             write the index of bugs and the README's known issues from journal/bug-*.md
+  cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
                                (with `--share K/N` first, N runs divide the bugs among them)
@@ -50,6 +53,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "cases" => run_cases(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "bugs" => bugs::list().map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "package" => package::package().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),

@@ -58,6 +58,24 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
 mod tests {
     use super::*;
 
+    /// A new version of a library must not change them.
+    #[test]
+    fn the_types_of_other_crates_keep_their_bytes() {
+        use std::net::SocketAddr;
+        use std::time::Duration;
+
+        assert_eq!(
+            encode(&(300_u64, -2_i32, 200_u8, true, Some("a"), 3..4_u32)),
+            [172, 2, 3, 200, 1, 1, 1, b'a', 3, 4]
+        );
+        assert_eq!(
+            encode(&(Duration::new(1, 2), bytes::Bytes::from("a"), vec![5_u16])),
+            [1, 2, 1, b'a', 1, 5]
+        );
+        assert_eq!(encode(&SocketAddr::from(([10, 0, 0, 1], 7))), [0, 10, 0, 0, 1, 7]);
+        assert_eq!(encode(&uuid::Uuid::from_bytes([16; 16])), [16; 17]);
+    }
+
     #[test]
     fn a_last_field_is_the_default_only_if_none_of_it_is_there() {
         #[derive(Deserialize)]

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 use clap::{CommandFactory, Parser};
+use shoal_base::Versions;
 
 /// A fifth of a broker's CPU went to the system's allocator: see journal/allocator.md.
 #[global_allocator]
@@ -18,7 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated, partitioned message log that speaks the Kafka protocol.
 #[derive(Parser)]
-#[command(name = "shoal", version)]
+#[command(name = "shoal", version = version())]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -32,7 +33,25 @@ struct Cli {
 #[error("exit code {0}")]
 struct Exit(u8);
 
+fn version() -> &'static str {
+    let (release, commit) = (env!("CARGO_PKG_VERSION"), env!("BUILT_FROM"));
+    format!("{release} ({commit}), for cluster version {}", Versions::SUPPORTED).leak()
+}
+
+/// A static glibc would load the machine's own modules for looking up names, which may not fit it.
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+fn use_only_built_in_resolvers() {
+    use std::ffi::{c_char, c_int};
+    unsafe extern "C" {
+        fn __nss_configure_lookup(database: *const c_char, services: *const c_char) -> c_int;
+    }
+    // SAFETY: both are C strings, which it only reads.
+    unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+}
+
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    use_only_built_in_resolvers();
     // SAFETY: no other thread has been started.
     if let Err(error) = unsafe { config_file::load(&Cli::command()) } {
         return report(&error);

@@ -1,0 +1,90 @@
+//! `cargo xtask package`: a static binary, as a tarball and as a Debian package, in `target/dist`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{cargo, licences, root, run};
+
+/// Releases are built with this one. A `rust-toolchain.toml` would make every other build download it, even where the
+/// same compiler is installed as "stable".
+const COMPILER: &str = "1.95.0";
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+pub fn package() -> Result<()> {
+    let compiler = printed(Command::new("rustc").arg("--version"))?;
+    ensure!(
+        compiler.starts_with(&format!("rustc {COMPILER} ")),
+        "releases are not built with {compiler}; run `cargo +{COMPILER} xtask package`"
+    );
+    let (notices, host) =
+        (licences::notices()?, printed(Command::new("rustc").args(["--print", "host-tuple"]))?);
+    let (binary, dist) = (build(&host)?, root().join("target/dist"));
+    if dist.exists() {
+        fs::remove_dir_all(&dist)?;
+    }
+
+    let name = format!("shoal-{VERSION}-{}-linux", std::env::consts::ARCH);
+    let (plain, debian) = (dist.join(&name), dist.join("debian"));
+    let unit = fs::read_to_string(root().join("deploy/shoal.service"))?;
+    install(&binary, &plain, &["--strip"])?;
+    fs::write(plain.join("shoal.service"), &unit)?;
+    add_documents(&plain, &notices)?;
+    let tarball = format!("{name}.tar.gz");
+    run(Command::new("tar")
+        .args(["--owner=0", "--group=0", "--mode=go=rX", "-czf", &tarball, &name])
+        .current_dir(&dist))?;
+
+    install(&binary, &debian.join("usr/bin"), &["--strip"])?;
+    let units = debian.join("usr/lib/systemd/system");
+    fs::create_dir_all(&units)?;
+    fs::write(units.join("shoal.service"), unit.replace("/usr/local/bin/", "/usr/bin/"))?;
+    add_documents(&debian.join("usr/share/doc/shoal"), &notices)?;
+    pack_for_debian(&debian, &dist)?;
+
+    [plain, debian].into_iter().try_for_each(fs::remove_dir_all)?;
+    run(Command::new("sh").args(["-c", "sha256sum shoal* | tee SHA256SUMS"]).current_dir(&dist))
+}
+
+/// Naming the target keeps the flag from procedural macros, which cannot be static.
+fn build(host: &str) -> Result<PathBuf> {
+    let arguments = format!("build --release --locked --package shoal --target {host} --target-dir target");
+    run(cargo(&arguments).env("RUSTFLAGS", "-C target-feature=+crt-static"))?;
+    Ok(root().join(format!("target/{host}/release/shoal")))
+}
+
+fn add_documents(folder: &Path, notices: &str) -> Result<()> {
+    for name in ["CHANGELOG.md", "LICENSE", "README.md", "SECURITY.md"] {
+        install(&root().join(name), folder, &["--mode=644"])?;
+    }
+    fs::write(folder.join("THIRD-PARTY-LICENSES"), notices)?;
+    run(Command::new("cp").arg("-r").arg(root().join("docs")).arg(folder))
+}
+
+fn pack_for_debian(tree: &Path, dist: &Path) -> Result<()> {
+    let (sources, folder) = (root().join("deploy/debian"), tree.join("DEBIAN"));
+    for script in ["postinst", "prerm"] {
+        install(&sources.join(script), &folder, &[])?;
+    }
+    let architecture = printed(Command::new("dpkg").arg("--print-architecture"))?;
+    let control = fs::read_to_string(sources.join("control"))?;
+    fs::write(
+        folder.join("control"),
+        format!("{control}Version: {VERSION}\nArchitecture: {architecture}\n"),
+    )?;
+    run(Command::new("chmod").args(["-R", "go=rX"]).arg(tree))?;
+    run(Command::new("dpkg-deb").args(["--root-owner-group", "-Zxz", "--build"]).args([tree, dist]))
+}
+
+fn install(file: &Path, folder: &Path, options: &[&str]) -> Result<()> {
+    run(Command::new("install").args(options).arg("-Dt").args([folder, file]))
+}
+
+pub fn printed(command: &mut Command) -> Result<String> {
+    let output =
+        command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed");
+    Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
+}

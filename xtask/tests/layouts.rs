@@ -1,0 +1,71 @@
+//! The bytes of a stored or sent type follow from the order and the types of its fields and variants, so an innocent edit
+//! can change them. `layouts.txt` lists every such type. "Changing what is stored or sent" in CONTRIBUTING.md says which
+//! changes are safe, and `UPDATE_EXPECT=1 cargo test -p xtask --test layouts` writes them down.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use quote::ToTokens;
+use syn::{Attribute, Fields, Item};
+
+/// The others encode only JSON, in which fields have names.
+const CRATES: [&str; 9] =
+    ["auth", "base", "groups", "membership", "metadata", "node", "quorum", "replication", "storage"];
+
+#[test]
+fn stored_and_sent_types_keep_their_layouts() {
+    let mut layouts = BTreeSet::new();
+    for name in CRATES {
+        let items = items_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../crates/{name}/src")));
+        layouts.extend(items.iter().filter_map(layout).map(|layout| format!("{name}::{layout}\n")));
+    }
+    expect_test::expect_file!["layouts.txt"].assert_eq(&String::from_iter(layouts));
+}
+
+fn items_in(path: &Path) -> Vec<Item> {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().flat_map(|entry| items_in(&entry.unwrap().path())).collect()
+    } else if path.extension().is_some_and(|it| it == "rs") {
+        syn::parse_file(&fs::read_to_string(path).unwrap()).unwrap().items
+    } else {
+        Vec::new()
+    }
+}
+
+fn layout(item: &Item) -> Option<String> {
+    let is_encoded = |attributes: &[Attribute]| listed(attributes, "derive").contains("erialize");
+    match item {
+        Item::Struct(it) if is_encoded(&it.attrs) => {
+            let fields = fields(&it.fields).map(|field| format!("\n    {field}"));
+            Some(format!("{}{}{}", it.ident, listed(&it.attrs, "serde"), String::from_iter(fields)))
+        }
+        Item::Enum(it) if is_encoded(&it.attrs) => {
+            let variants = it.variants.iter().enumerate().map(|(number, variant)| {
+                let fields = Vec::from_iter(fields(&variant.fields)).join(", ");
+                format!("\n    {number} {}({fields}){}", variant.ident, listed(&variant.attrs, "serde"))
+            });
+            Some(format!("{}{}{}", it.ident, listed(&it.attrs, "serde"), String::from_iter(variants)))
+        }
+        Item::Impl(it) if it.trait_.as_ref().is_some_and(|(_, name, _)| name.is_ident("Serialize")) => {
+            Some(format!("{} is encoded by hand", text(&it.self_ty)))
+        }
+        _ => None,
+    }
+}
+
+fn fields(fields: &Fields) -> impl Iterator<Item = String> {
+    let described = fields.iter().map(|field| {
+        let name = field.ident.as_ref().map_or(String::new(), |name| format!("{name}: "));
+        format!("{name}{}{}", text(&field.ty), listed(&field.attrs, "serde"))
+    });
+    described.filter(|field| !field.ends_with("serde(skip)"))
+}
+
+fn listed(attributes: &[Attribute], name: &str) -> String {
+    attributes.iter().filter(|it| it.path().is_ident(name)).map(|it| format!(" {}", text(&it.meta))).collect()
+}
+
+fn text(tokens: &impl ToTokens) -> String {
+    tokens.to_token_stream().to_string().replace(' ', "")
+}
