@@ -71,7 +71,7 @@ pub struct State {
     pub anchors: Anchors,
 }
 
-/// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement.
+/// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement. Nothing goes by the date.
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
     #[serde(with = "State")]
@@ -86,14 +86,13 @@ struct Snapshot {
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let supplement = vec![Change::Records(self.image.supplement())];
-        Snapshot { state: self.clone(), date_ms: self.image.date_ms, supplement }.serialize(to)
+        Snapshot { state: self.clone(), date_ms: None, supplement }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, date_ms, supplement } = Snapshot::deserialize(from)?;
-        state.image.date_ms = date_ms;
+        let Snapshot { mut state, supplement, .. } = Snapshot::deserialize(from)?;
         for change in supplement {
             state.change(change).map_err(|Unreadable| D::Error::custom("an impossible change"))?;
         }
@@ -242,7 +241,7 @@ mod tests {
             let read = shoal_base::decode::<State>(&whole[..end]).ok().map(|it| it.image);
             assert_eq!(read, [of_8 - 1, of_8].contains(&end).then(|| state.image.clone()), "{end}");
         }
-        (state.image.date_ms, state.image.version) = (Some(7), shoal_base::Version(10));
+        state.image.version = shoal_base::Version(10);
         assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 
