@@ -8,8 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use spdx::{Expression, ParseMode};
 
-use crate::cargo;
-use crate::package::printed;
+use crate::{cargo, output};
 
 /// MPL-2.0 binds only a library's own files, which Shoal does not change.
 const ACCEPTED: &[&str] =
@@ -24,9 +23,9 @@ It also contains Rust's standard library (MIT OR Apache-2.0), and is linked stat
 /// Fails if any library has no accepted licence.
 pub fn notices() -> Result<String> {
     let tree =
-        printed(&mut cargo("tree --locked --package shoal --edges normal,no-proc-macro --prefix none"))?;
+        output(&mut cargo("tree --locked --package shoal --edges normal,no-proc-macro --prefix none"))?;
     let linked = BTreeSet::from_iter(tree.lines());
-    let metadata = printed(&mut cargo("metadata --locked --format-version 1 --filter-platform host-tuple"))?;
+    let metadata = output(&mut cargo("metadata --locked --format-version 1 --filter-platform host-tuple"))?;
     let (metadata, mut text): (Value, _) = (serde_json::from_str(&metadata)?, PREFACE.to_owned());
     for package in metadata["packages"].as_array().context("cargo lists no packages")? {
         let field = |name: &str| package[name].as_str().unwrap_or("unknown");

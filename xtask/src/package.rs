@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
-use crate::{cargo, licences, root, run};
+use crate::{cargo, licences, output, root, run};
 
 /// Releases are built with this one. A `rust-toolchain.toml` would make every other build download it, even where the
 /// same compiler is installed as "stable".
@@ -14,14 +14,14 @@ const COMPILER: &str = "1.95.0";
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 pub fn package() -> Result<()> {
-    let compiler = printed(Command::new("rustc").arg("--version"))?;
+    let compiler = output(Command::new("rustc").arg("--version"))?;
     ensure!(
         compiler.starts_with(&format!("rustc {COMPILER} ")),
-        "releases are not built with {compiler}; run `cargo +{COMPILER} xtask package`"
+        "releases are built with Rust {COMPILER}; run `cargo +{COMPILER} xtask package`"
     );
     let (notices, host) =
-        (licences::notices()?, printed(Command::new("rustc").args(["--print", "host-tuple"]))?);
-    let (binary, dist) = (build(&host)?, root().join("target/dist"));
+        (licences::notices()?, output(Command::new("rustc").args(["--print", "host-tuple"]))?);
+    let (binary, dist) = (build(host.trim())?, root().join("target/dist"));
     if dist.exists() {
         fs::remove_dir_all(&dist)?;
     }
@@ -68,23 +68,13 @@ fn pack_for_debian(tree: &Path, dist: &Path) -> Result<()> {
     for script in ["postinst", "prerm"] {
         install(&sources.join(script), &folder, &[])?;
     }
-    let architecture = printed(Command::new("dpkg").arg("--print-architecture"))?;
+    let architecture = output(Command::new("dpkg").arg("--print-architecture"))?;
     let control = fs::read_to_string(sources.join("control"))?;
-    fs::write(
-        folder.join("control"),
-        format!("{control}Version: {VERSION}\nArchitecture: {architecture}\n"),
-    )?;
+    fs::write(folder.join("control"), format!("{control}Version: {VERSION}\nArchitecture: {architecture}"))?;
     run(Command::new("chmod").args(["-R", "go=rX"]).arg(tree))?;
     run(Command::new("dpkg-deb").args(["--root-owner-group", "-Zxz", "--build"]).args([tree, dist]))
 }
 
 fn install(file: &Path, folder: &Path, options: &[&str]) -> Result<()> {
     run(Command::new("install").args(options).arg("-Dt").args([folder, file]))
-}
-
-pub fn printed(command: &mut Command) -> Result<String> {
-    let output =
-        command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed");
-    Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
 }

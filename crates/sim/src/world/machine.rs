@@ -50,6 +50,7 @@ pub struct Machine {
 
 pub struct Process {
     pub incarnation: Incarnation,
+    versions: Versions,
     pub control: ControlPlane,
     pub data: DataPlane,
     pub control_thread: Thread,
@@ -136,6 +137,7 @@ impl World {
             Ok((control, data)) => {
                 machine.process = Some(Box::new(Process {
                     incarnation: config.registration.incarnation,
+                    versions: config.versions,
                     control,
                     data,
                     control_thread: Thread::default(),
@@ -237,7 +239,9 @@ impl World {
     }
 
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
-        let Some(&Process { terminating, saw_failing_disk, .. }) = self.process(broker) else { return };
+        let Some(&Process { versions, terminating, saw_failing_disk, .. }) = self.process(broker) else {
+            return;
+        };
         info!("exits: {outcome:?}");
         if outcome.is_err() {
             self.machine(broker).device(Drive::Metadata).disk.discard_memo();
@@ -256,8 +260,7 @@ impl World {
             return self.start(broker);
         }
         let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
-        let is_outdated =
-            says("upgrade it") && self.machine(broker).versions.newest < self.checks.order.newest.version;
+        let is_outdated = says("upgrade it") && versions.newest < self.checks.order.newest.version;
         let has_cause =
             if outcome.is_ok() { terminating } else { saw_failing_disk || is_twin || is_outdated };
         if !has_cause {
