@@ -1,13 +1,13 @@
 //! Which tests there are, and the command that runs each.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::Value;
 
-use crate::{SEEDS, cargo, root};
+use crate::{SEEDS, cargo, output, root};
 
 pub struct Test {
     pub name: String,
@@ -104,11 +104,4 @@ pub fn python(line: &str) -> Command {
         .current_dir(root())
         .env("PYTHONPATH", root().join("target/python-client"));
     command
-}
-
-fn output(command: &mut Command) -> Result<String> {
-    let output =
-        command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed");
-    Ok(String::from_utf8(output.stdout)?)
 }
