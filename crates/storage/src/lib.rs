@@ -45,3 +45,4 @@ pub use log::{Age, Cutoffs, Expiry, Generation, Label, Log, PastProducers, Prove
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};
+pub use trouble::OtherVersion;
