@@ -4,6 +4,7 @@
 
 use shoal_base::LeaderEpoch;
 use shoal_metadata::Standing;
+use shoal_storage::Generation;
 
 use crate::TopicPartition;
 use crate::promise::broken;
@@ -26,6 +27,13 @@ impl World {
                 let partition = TopicPartition { topic: topic.name.as_str().into(), index: id.index as i32 };
                 if ledger.is_closed(&partition) {
                     continue;
+                }
+                if log.generation() != Generation::First && !self.checks.may_have_lost {
+                    broken!(
+                        Durability,
+                        "nothing was given up, but {partition} is {:?} on broker {broker}",
+                        log.generation()
+                    );
                 }
                 let (has, needs) = (log.end(), ledger.end(&partition));
                 if has < needs {

@@ -139,6 +139,28 @@ fn but_not_before_its_leader_has_been_read() {
 }
 
 #[test]
+fn an_outdated_copy_is_no_successor_and_keeps_its_records_if_its_leader_dies_midway() {
+    apart(async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(A);
+        sim.sleep(secs(8)).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.start(B);
+        sim.expect(FAILOVER, "it has begun", || sim.tally_of("storage: an outdated segment is replaced") > 0)
+            .await;
+        sim.cut_power(A);
+        sim.sleep(FOR_GOOD).await;
+        assert_ne!(sim.leader_of(&partition), Some(B));
+        assert!((1..100).contains(&sim.records_on_disk(B, &partition)));
+        sim.start(A);
+        sim.settle().await;
+        assert_both_hold_the_backup(sim, &partition).await;
+    });
+}
+
+#[test]
 fn a_copy_whose_lost_end_has_replaced_nothing_is_only_cut() {
     apart(async |sim| {
         let config = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
@@ -156,7 +178,7 @@ fn a_copy_whose_lost_end_has_replaced_nothing_is_only_cut() {
 }
 
 #[test]
-fn half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut() {
+fn half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut() {
     let lowered = [("replication: bytes in flight on a link", 256)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;

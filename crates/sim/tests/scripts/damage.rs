@@ -552,6 +552,34 @@ fn nor_in_one_that_was_compacted_before_the_record_was_given_up() {
     give_up_a_value(true);
 }
 
+/// B may lead at any moment, and may have dropped what the lost record had replaced.
+#[test]
+fn no_reader_gets_past_a_skip_until_the_in_sync_copies_have_the_leaders_holes() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
+        sim.sleep(FOR_GOOD).await;
+        for broker in [A, B] {
+            let (last, size) =
+                sim.files(broker, Drive::Logs).into_iter().rfind(|it| it.0.ends_with(".log")).unwrap();
+            sim.flip_bit(broker, Drive::Logs, &last, 8 * (size - 1));
+        }
+        await_alarm(sim).await;
+        sim.sleep(secs(15)).await;
+        let leader = sim.leader_of(&partition).unwrap();
+        let follower = if leader == A { B } else { A };
+        sim.delay_jobs(follower, JobKind::Segments, secs(2));
+        give_up(sim, &partition, leader).await;
+        sim.expect_throughout(secs(4), "readers are stopped", || {
+            !sim.damage_of(leader, &partition).is_empty()
+        })
+        .await;
+        assert_eq!(sim.tally_of("replication: a leader begins a generation"), 1);
+        sim.heal();
+        await_mending(sim, &partition, &[A, B]).await;
+    });
+}
+
 fn give_up_a_value(has_b_compacted: bool) {
     apart(async move |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;

@@ -10,6 +10,7 @@ mod faults;
 mod marks;
 mod mending;
 mod producer_budget;
+mod replacing;
 mod rig;
 mod room;
 mod set_aside;
