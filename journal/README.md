@@ -10,6 +10,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [language](language.md): Rust, narrowly over Go.
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
+- [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
 
 ## The path of a write
 

@@ -1,0 +1,59 @@
+# The cluster version
+
+**The problem.** One number, `FORMAT`, was both the folder's mark and the greeting's version, and the mark was set at every start. So
+each new kind of record meant stopping the whole cluster, with no way back. A review had also put `cfeff3c` beside a newer binary. It froze its
+metadata on an unknown record and blamed its hardware, joined after a raise and was given leaderships, and advised emptying a sound folder.
+
+## The rules
+
+1. A broker registers only if it supports the active version, and that is raised only to one that every broker on record supports.
+   The controller decides both, so whoever is registered can read whatever is sent to it. The simulator checks this on every image.
+2. Each control message begins with its sender's active version. A broker that hears of a later one than it supports exits.
+3. A folder is marked by the first write after the raise, before that write's bytes: one rename and one sync of the folder.
+4. Bytes with the right checksum are never damage. If they do not decode, the broker does not start.
+
+They cost a 4-byte record for each registration and in each snapshot, one comparison for each write of the journal, and a search of the table of APIs
+for each request, in which Produce is first. None of that was timed.
+
+## Options
+
+| Question | Chosen | Not chosen, and why (reasoning only; none was built) |
+|---|---|---|
+| Where peers learn versions | The envelope's first byte, which was a constant. The greeting stays at 9. | The review's spare bits of the greeting. A connection outlives a raise, so the server would need to be told of it and close some, and the simulator runs no handshake. |
+| How a snapshot grows | It ends with ordinary records, which set the fields that its frozen part skips. A record of version 10 can be there only after the raise. | A field after each other at the end: three changes of one day each wanted the last place. A version in a thread-local, read by each field's codec: hidden state in every decode. |
+| Whether a last field is absent | `or_default` asks postcard whether any byte is left, through the size hint of a one-element tuple. A test pins that. | `unwrap_or_default`, as before: any error became a default. |
+| Whether a broker that is down counts | Yes. It must be upgraded or drained. | Otherwise a raise could shut out the only copy of a partition. |
+| Pinning encodings | A list of every encoded type's fields and variants, read from the source (`xtask/tests/layouts.txt`), beside the records' checksums, the bytes of foreign types and the old folders. | Samples by hand for over 130 types: nothing notices a variant that has none. |
+| Pinning the compiler | `cargo xtask package` takes only 1.95.0. | `rust-toolchain.toml`: the build machines' image has that compiler as "stable", and can download none. |
+| A static binary | glibc with `crt-static`, held to its built-in resolvers. | musl: its standard library was not to be had, so it is untried. It would be rid of the LGPL. |
+
+A first guess was that the metadata folder must be marked before a voter stores the raise itself. It need not: `VersionRaised` is a record of
+version 9, and every newer entry lies behind it, so an old binary stops there. Only snapshots and the other files need the mark.
+
+## What was run
+
+| Run | Result |
+|---|---|
+| `cases/upgrade next-version`, with and without logins: five brokers, this binary and one built for 9 to 10; forward, back, forward and the raise, with four kills | 20,488 and 19,158 records, no failed write. The first run with logins failed by the story's own mistake: its old newcomer lacked `--sasl`, and exited for that. |
+| `cases/upgrade` from `cfeff3c`: `killed-twice+logins`, `rolling`, `way-back`, `one-by-one` | All hold, with 12,468 to 26,848 records. |
+| Seeds 0..1500, with upgrades and raises among the faults | All pass. In a first run 6 of 600 failed, since the new check judged an exit by the binary that was installed, and not by the one that ran. Those 600 had 17 raises. |
+| Four planted bugs, one for each rule | Each fails its test. |
+| The Debian package (7.0 MB), installed with `dpkg` | It makes its user, and its demo checks 161,647 records. Its unit has not run under systemd. |
+
+## What remains
+
+- Version 10 has no bytes of its own yet, so mixed clusters have shown the procedure, and no translation. Nothing but review keeps a new
+  record from being written too soon; the first one should bring a `Record::since`, which `Draft::push` asserts.
+- A new cluster begins at 9, whatever its binary supports. Once there is a 10, `shoal init` should raise it.
+- Links carry no version. Brokers learn of a raise at different times, so a session that changes its protocol must say so when it opens.
+- Most stored types are still the live ones: `Image`, `Broker`, `Topic`, the state of a log, and groups' values. Only lineages, configs and
+  evicted producers have types of their own. The list of layouts sees neither type aliases nor the inside of a codec written by hand, and
+  foca's messages and the seals are not pinned.
+- Formats 6 to 8 need no rewriting, so a power cut can catch only the rename of a mark. That is tested on the simulated disk; real
+  processes were only killed.
+- The p99 of a rolling upgrade was not measured, and no consumer group ran through one.
+
+## Tests that were replaced
+
+- `a_new_kind_of_record_comes_with_a_new_format` went with the rule that it held. `there_is_no_further_kind_of_record` and the layouts fail on a new kind.
+- `a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read` became `a_snapshot_may_end_where_older_formats_did_and_nowhere_else`, which tries every length.
