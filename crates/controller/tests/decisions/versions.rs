@@ -41,13 +41,16 @@ fn a_broker_registers_only_if_it_supports_it() {
 #[test]
 fn no_config_is_taken_before_its_version() {
     let mut world = World::with_one_partition(4);
-    let (name, value) = ("min.insync.replicas".to_owned(), "2".to_owned());
-    let (changes, replace) = (|| [(name.clone(), Some(value.clone()))].into(), false);
+    let (changes, replace) = (|name: &str| [(name.to_owned(), Some("2".to_owned()))].into(), false);
     let partitions = NewPartitions::Placed { count: None, copies: None };
     for admin in [
-        Admin::ConfigureCluster { changes: changes(), replace },
-        Admin::ConfigureTopic { topic: P.topic, changes: changes(), replace },
-        Admin::CreateTopic { name: "new".into(), partitions, config: [(name.clone(), value.clone())].into() },
+        Admin::ConfigureCluster { changes: changes("num.partitions"), replace },
+        Admin::ConfigureTopic { topic: P.topic, changes: changes("retention.ms"), replace },
+        Admin::CreateTopic {
+            name: "new".into(),
+            partitions,
+            config: [("retention.ms".into(), "2".into())].into(),
+        },
     ] {
         world.image.version = Version(8);
         assert_eq!(world.admin(admin.clone()), Err(RefusalKind::InvalidConfig));
