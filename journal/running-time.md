@@ -50,7 +50,7 @@ on one broker after another. So it never exceeds the true time, whatever any wal
 | Store: `a_copy_that_was_sent_its_whole_log_at_once_…` | Its copy had timestamps and no source. | The same bounds, for a copy of a real log on a new store. |
 | Faults: `a_backfill_is_kept_for_the_grace_period_…` | It made the grace pass by setting wall clocks. | That must now delete nothing, with or without a grace. A grace that has really passed must. |
 | Faults: `a_group_that_was_deleted_while_its_coordinator_was_away_…` | It closed a segment by setting wall clocks. | It fills the segment. |
-| API: `unused_offsets_expire_after_a_week_…` | Its days passed on the wall clock alone. | They pass on both clocks. |
+| API: `unused_offsets_expire_after_a_week_…`, and four tests that wait for compaction | Their time passed on the wall clock alone, or on one clock after the other. | It passes on both at once. |
 | Four cases of leaps | They waited for the status to tell of the doubt. | They wait 8 s. `restart-ends-doubt-of-leap-back` is weaker: it allows the refusal above. |
 | The unit tests of `leaps.rs`, of a leap on record, and of downtime between two agreed dates | Their code is gone. | The last demands the opposite. |
 

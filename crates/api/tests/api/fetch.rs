@@ -251,9 +251,9 @@ fn ending_in_an_emptied_batch() -> Cluster {
     for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
         write_keyed(&mut cluster, key, value);
     }
-    for _ in 0..60 {
-        cluster.now.unix_ms += 1000;
-        cluster.wait(1000);
+    for _ in 0..6000 {
+        cluster.now.unix_ms += 10;
+        cluster.wait(10);
     }
     cluster
 }

@@ -181,8 +181,10 @@ fn a_compacted_log_gives_the_last_offsets_and_keeps_a_deleted_group_deleted() {
     cluster.ask(0, 9, &commit(&[(0, 7)]));
     for offset in 0..1000 {
         cluster.ask(0, 9, &commit(&[(1, offset)]));
-        cluster.now.unix_ms += 20;
-        cluster.wait(20);
+        for _ in 0..2 {
+            cluster.now.unix_ms += 10;
+            cluster.wait(10);
+        }
     }
     cluster.wait(10_000);
     move_coordinator(&mut cluster, 1);
