@@ -1,6 +1,7 @@
-"""Founding a cluster is a command."""
+"""Founding a cluster, growing it from one broker, and starting it from copies of its folders."""
 
-from rig import FAULT, batch, case, hundred_records, lost, until
+from quorums import cli_at, put, start
+from rig import FAULT, batch, case, host, hundred_records, lost, sh, until
 
 
 @case
@@ -30,3 +31,60 @@ def seeds_wait_for_init(cluster):
     assert again.returncode == 0 and "exists already" in again.stdout, again
     assert cluster.healthy() and cluster.write("t", batch(b"k", b"v"))
     return lost(cluster, "t", 101)
+
+
+@case
+def early_topic_keeps_one_copy(cluster):
+    """A topic is made with the default count of copies on one broker. The cluster grows to three, and loses that disk."""
+    cluster.grow(1 if FAULT else 3), cluster.create("t")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    cluster.grow(3)
+    if not until(45, lambda: len(cluster.layout("t")[1]) == 3 and "moving" not in cluster.cli("status").stdout):
+        return f"its copies are still {cluster.layout('t')[1]}"
+    cluster.stop(1), cluster.wipe(1), cluster.start(1)
+    assert cluster.healthy()
+    return lost(cluster, "t", 100)
+
+
+def outlive_backups(cluster):
+    """Leaves copies of the folders with 100 records as those of brokers 4 to 6, and writes 10 more."""
+    hundred_records(cluster)
+    cluster.end(1, 2, 3)
+    for broker in (1, 2, 3):
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker + 3)}")
+        cluster.start(broker)
+    assert cluster.healthy() and put(cluster, "t", batch(b"k", b"later", 10))
+
+
+@case
+def every_folder_is_restored_by_copying(cluster):
+    """Every folder is replaced by a copy of a backup, as tar or rsync would."""
+    outlive_backups(cluster)
+    cluster.end(1, 2, 3)
+    for broker in (1, 2, 3):
+        FAULT and (cluster.wipe(broker), sh(f"cp -a {cluster.data(broker + 3)} {cluster.data(broker)}"))
+        cluster.start(broker)
+    if cluster.healthy():
+        return (missing := lost(cluster, "t", 110)) and f"it is Healthy, and {missing}"
+    assert f"`shoal adopt --join {cluster.seeds()}`" in cluster.cli("status").stdout
+    assert cluster.tell_seeds("adopt").returncode == 0
+    assert put(cluster, "t", batch(b"k", b"new")) and not lost(cluster, "t", 101)
+    assert not cluster.healthy(0) and "started from backups" in cluster.cli("losses").stdout
+    assert cluster.cli("losses acknowledge").returncode == 0 and cluster.healthy()
+
+
+@case
+def drill_stays_apart(cluster):
+    """Backups start at new addresses, with the same secret and a --join of their own, while broker 3 is stopped."""
+    outlive_backups(cluster)
+    FAULT and cluster.stop(3)
+    join = ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
+    for copy in (4, 5, 6):
+        start(cluster, copy, id=copy - 3, join=join)
+    if until(15, lambda: host(6) in cli_at(cluster, 1, "status").stdout):
+        return "the copy of broker 3 has joined the first cluster"
+    assert cluster.tell_seeds("adopt", join).returncode == 0
+    assert until(40, lambda: len(cli_at(cluster, 4, "consume t").stdout.splitlines()) == 100)
+    FAULT and cluster.start(3)
+    assert cli_at(cluster, 1, "status --wait 19 --expect 3").returncode == 0
+    assert len(cli_at(cluster, 1, "consume t").stdout.splitlines()) == 110

@@ -89,4 +89,13 @@ pub fn register(draft: &mut Draft, registration: &Registration) {
     let disk = registration.disk.map(|disk| last.map_or(disk, |last| disk.following(last)));
     mark!("controller: a broker's disk has gone back", if disk.is_some_and(|it| it.has_gone_back()));
     draft.push(Record::BrokerRegistered(Box::new(Registration { disk, ..registration.clone() })));
+    let id = registration.id;
+    if draft.image().drained_disk(id).is_some_and(|drained| Some(drained) == registration.disk_id()) {
+        mark!("controller: a drained broker returns after it was forgotten");
+        draft.push(Record::DiskDrained(id, None));
+        draft.push(Record::DrainingChanged(id, true));
+        draft.note(format!(
+            "broker {id} has a disk that was drained, and gets nothing until `shoal drain {id} --cancel`"
+        ));
+    }
 }

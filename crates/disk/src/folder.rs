@@ -8,7 +8,7 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
@@ -67,6 +67,14 @@ impl FolderDisk {
         self.folder.try_lock()?;
         // Never released, since a worker may be writing until the very end.
         self.folder.try_clone().map(std::mem::forget).map_err(fs::TryLockError::Error)
+    }
+
+    /// Whether the path has ceased to lead to this folder, as when a disk is mounted over it.
+    pub fn is_hidden(&self) -> bool {
+        match (self.folder.metadata(), fs::metadata(&self.path)) {
+            (Ok(ours), Ok(there)) => (ours.dev(), ours.ino()) != (there.dev(), there.ino()),
+            (_, there) => there.is_err_and(|why| why.kind() == io::ErrorKind::NotFound),
+        }
     }
 
     fn open_files(&self) -> MutexGuard<'_, OpenFiles> {

@@ -52,20 +52,27 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Runs `shoal init`, which [`Self::start`] does by itself.
+    /// Runs `shoal init` and `shoal adopt`, as [`Self::start`] does. Each does nothing unless the brokers wait for it.
     pub fn found(&mut self) -> Result<()> {
-        let (mut command, log) = (self.layout.founding()?, self.layout.folder.join("init.log"));
-        let mut init = Process::start(command.envs(self.locks.environment.clone()), log)?;
+        self.tell_all(&["init"])?;
+        self.tell_all(&["adopt"])
+    }
+
+    /// Runs a command that talks to the peer ports.
+    pub fn tell_all(&mut self, words: &[&str]) -> Result<()> {
+        let (mut command, log) =
+            (self.layout.command_to_all(words)?, self.layout.folder.join("commands.log"));
+        let mut process = Process::start(command.envs(self.locks.environment.clone()), log)?;
         let deadline = Instant::now() + TIME_TO_FORM;
-        while init.exit_status().is_none() && Instant::now() < deadline {
+        while process.exit_status().is_none() && Instant::now() < deadline {
             self.check_alive()?;
             sleep(POLL);
         }
-        let has_founded = init.exit_status().is_some_and(|status| status.success());
         ensure!(
-            has_founded,
-            "`shoal init` failed: {}",
-            init.output().lines().next_back().unwrap_or_default()
+            process.exit_status().is_some_and(|status| status.success()),
+            "`shoal {}` failed: {}",
+            words.join(" "),
+            process.output().lines().next_back().unwrap_or_default()
         );
         Ok(())
     }

@@ -80,11 +80,11 @@ impl Layout {
         Ok(command)
     }
 
-    /// It names every broker, so that it founds nothing if any of them has a cluster.
-    pub(crate) fn founding(&self) -> io::Result<Command> {
+    /// It names every broker, so that `init` founds nothing if any of them has a cluster.
+    pub(crate) fn command_to_all(&self, words: &[&str]) -> io::Result<Command> {
         let all: Vec<_> = (0..self.brokers).map(|broker| self.peer_address(broker).to_string()).collect();
         let mut command = Command::new(&self.program);
-        command.env("SHOAL_CLUSTER_SECRET", self.secret()?).args(["init", "--join", &all.join(",")]);
+        command.env("SHOAL_CLUSTER_SECRET", self.secret()?).args(words).args(["--join", &all.join(",")]);
         Ok(command)
     }
 

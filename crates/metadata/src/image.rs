@@ -8,7 +8,8 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{
-    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version, decode_next,
+    BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version,
+    decode_next,
 };
 use uuid::Uuid;
 
@@ -53,6 +54,8 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
+    #[serde(skip)]
+    drained_disks: OrdMap<BrokerId, DiskId>,
     /// The absent brokers for which no election waits. A snapshot has them at its end.
     #[serde(skip)]
     pub gone: BTreeSet<BrokerId>,
@@ -76,6 +79,8 @@ impl Image {
         let mut records = vec![Record::VersionRaised(self.version)];
         records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
+        records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
+        records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records
     }
 
@@ -98,6 +103,11 @@ impl Image {
 
     pub fn is_gone(&self, id: BrokerId) -> bool {
         self.gone.contains(&id)
+    }
+
+    /// The disk with which a broker of this id was drained and removed.
+    pub fn drained_disk(&self, id: BrokerId) -> Option<DiskId> {
+        self.drained_disks.get(&id).copied()
     }
 
     pub fn disk_of(&self, id: BrokerId) -> Option<LogDisk> {
@@ -316,11 +326,24 @@ impl Image {
                 self.gone.remove(&id);
                 delta.brokers.push(id);
             }
+            Record::DiskDrained(id, Some(disk)) => _ = self.drained_disks.insert(id, disk),
+            Record::DiskDrained(id, None) => _ = self.drained_disks.remove(&id),
+            Record::TopicBeganNarrow(id) => self.edit_topic(id, |topic| topic.began_narrow = true),
             Record::TopicCreated { id, uuid, name } => {
                 self.topics_by_name.insert(name.clone(), id);
                 self.topics_by_uuid.insert(uuid, id);
                 let (config, partitions, floors, pinned, lineages) = Default::default();
-                let topic = Topic { id, uuid, name, config, partitions, floors, pinned, lineages };
+                let topic = Topic {
+                    began_narrow: false,
+                    id,
+                    uuid,
+                    name,
+                    config,
+                    partitions,
+                    floors,
+                    pinned,
+                    lineages,
+                };
                 self.topics.insert(id, Arc::new(topic));
                 self.next_topic = TopicId(id.0.saturating_add(1));
                 delta.topics.push(id);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId, Version, Versions};
+use shoal_base::{BrokerId, DiskId, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -81,4 +81,8 @@ pub enum Record {
     VersionRaised(Version),
     /// What the broker's present run supports.
     VersionsReported(BrokerId, Versions),
+    /// The topic got fewer copies than the default, only for want of brokers.
+    TopicBeganNarrow(TopicId),
+    /// The broker was drained and removed while it had this disk. `None` once it is back with it.
+    DiskDrained(BrokerId, Option<DiskId>),
 }

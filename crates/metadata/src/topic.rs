@@ -24,6 +24,9 @@ pub struct Topic {
     /// By partition index, for those that have ever been recovered or moved.
     #[serde(deserialize_with = "crate::careful::map")]
     pub lineages: OrdMap<u32, Lineage>,
+    /// Nobody chose its count of copies, and the cluster was too small for the default.
+    #[serde(skip)]
+    pub(crate) began_narrow: bool,
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.
@@ -62,6 +65,11 @@ impl Topic {
     pub fn is_legal_name(name: &str) -> bool {
         let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
         !matches!(name, "" | "." | "..") && name.len() <= Self::LONGEST_NAME && name.chars().all(is_legal)
+    }
+
+    /// Whether its partitions gain copies, up to the default, as the cluster grows.
+    pub fn widens(&self) -> bool {
+        self.began_narrow || self.name == Self::OF_GROUPS
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

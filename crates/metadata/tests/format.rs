@@ -114,6 +114,8 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::BrokerGone(broker),
         Record::VersionRaised(Version(35)),
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
+        Record::TopicBeganNarrow(topic),
+        Record::DiskDrained(BrokerId(5), NonZero::new(40).map(DiskId)),
     ]
 }
 

@@ -3,8 +3,9 @@
 //! - `founding` gets a broker with an empty folder into a cluster, or makes one on the word of an `operator`.
 //! - `consensus` is Raft among a few voters, with stricter counting for those that have restarted.
 //! - `spread` carries committed entries to everybody else, and to voters that have fallen behind.
+//! - `site` keeps a cluster apart from copies of itself that run elsewhere.
 //! - `store` keeps a voter's log, and every broker's identity, on disk.
-//! - `member` passes events between those three, and [`Quorum`] is the face of it all.
+//! - `member` passes events between those, and [`Quorum`] is the face of it all.
 //!
 //! What the records mean is not this crate's business, with one exception: a voter is believed once the
 //! log shows the registration of its present run.
@@ -16,6 +17,7 @@ mod member;
 mod message;
 mod operator;
 mod quorum;
+mod site;
 mod spread;
 mod state;
 mod store;
@@ -25,8 +27,9 @@ use std::net::SocketAddr;
 use shoal_base::{ClusterId, Sender};
 
 pub use message::Message;
-pub use operator::{Instruction, Report, Situation, Step, next_step_of_init};
+pub use operator::{Copies, Instruction, Report, Situation, Step, next_step_of_adopt, next_step_of_init};
 pub use quorum::{Quorum, Read};
+pub use site::Site;
 pub use store::{Done, Job, StartError};
 
 #[derive(Clone, Debug)]

@@ -12,7 +12,7 @@ use crate::log::Position;
 use crate::member::Member;
 use crate::state::{Change, State};
 use crate::store::{self, Found, Identity, Stored, Writer};
-use crate::{Config, Done, Instruction, JoinList, Message, Output, Report, Situation, StartError};
+use crate::{Config, Done, Instruction, JoinList, Message, Output, Report, Site, Situation, StartError};
 
 pub struct Quorum {
     config: Config,
@@ -112,10 +112,11 @@ impl Quorum {
     }
 
     pub fn report(&self) -> Report {
-        let situation = match (&self.stage, self.cluster()) {
-            (Stage::Outside(founding), _) => founding.situation(),
-            (_, Some(cluster)) => Situation::Member(cluster),
-            (_, None) => Situation::Unready(self.awaited().unwrap_or_default()),
+        let situation = match &self.stage {
+            Stage::Outside(founding) => founding.situation(),
+            Stage::Member(member) => member.situation(self.now),
+            Stage::Storing(_) => Situation::Unready(self.awaited().expect("it waits for its disk")),
+            Stage::Failed(image) => Situation::Bystander(image.cluster),
         };
         Report { run: self.config.me, situation }
     }
@@ -194,10 +195,29 @@ impl Quorum {
     }
 
     pub fn handle_instruction(&mut self, now: Now, instruction: Instruction) {
-        if let (Stage::Outside(founding), Instruction::Found(seeds)) = (&mut self.stage, instruction) {
-            self.has_input = true;
-            founding.handle_instruction(now.at, seeds);
+        match (&mut self.stage, instruction) {
+            (Stage::Outside(founding), Instruction::Found(seeds)) => {
+                founding.handle_instruction(now.at, seeds)
+            }
+            (Stage::Member(member), Instruction::Adopt(run, copies)) if run == self.config.me => {
+                member.adopt(now.at, copies)
+            }
+            _ => return,
         }
+        self.has_input = true;
+    }
+
+    pub fn site(&self) -> Site {
+        Site::of(&self.config)
+    }
+
+    /// Whether the sender is of a copy of our cluster that runs elsewhere. Nothing that it says may be heard.
+    pub fn is_of_another_site(&self, from: Sender, cluster: Option<ClusterId>, site: Site) -> bool {
+        let ours = self.cluster().or(self.config.pinned).or(self.config.logs_of);
+        let contacts = self.member().map_or(&[][..], |member| &member.consensus.writer.identity().contacts);
+        cluster.is_some()
+            && cluster == ours
+            && !site.is_ours(from, &self.config, self.member().map(|member| &member.state), contacts)
     }
 
     /// If the join list has host names, this comes before the first poll, and again whenever one of them changes.

@@ -24,6 +24,14 @@ pub enum Error {
         "the cluster checks its clients, or has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
     )]
     ClusterIsLocked,
+    #[error(
+        "--data-dir takes one folder, and {0} looks like several; join the disks into one volume, or run a broker on each, in one rack. If that is a single name, make the folder first"
+    )]
+    SeveralFolders(PathBuf),
+    #[error(
+        "{0} no longer leads to the files that this broker started on, as when a disk is mounted late; start it again. What it has stored meanwhile lies beneath the mount: if `shoal status` then waits for that, unmount the disk and drain the broker first"
+    )]
+    FolderHidden(PathBuf),
     #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]
     FolderLocked(PathBuf),
     #[error("{0} is in use by another broker; check what is mounted where")]

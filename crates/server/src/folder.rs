@@ -9,11 +9,15 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shoal_disk::{Disk, FolderDisk, is_full};
+use shoal_node::ControlInput;
 
 use crate::Error;
+use crate::events::Mailbox;
+use crate::mail::ControlMail;
 use crate::open_files::OpenFiles;
 
 /// Raised when anything that brokers store changes in a way that older ones would misread, or not know. Brokers of
@@ -25,15 +29,21 @@ const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 /// Between two tries of a step that found no room.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const MARK_PREFIX: &str = "format.";
 
+#[derive(Clone)]
 pub struct Folder {
-    pub metadata: Arc<dyn Disk>,
-    pub logs: Arc<dyn Disk>,
+    pub metadata: Arc<FolderDisk>,
+    pub logs: Arc<FolderDisk>,
 }
 
 impl Folder {
     pub fn open(path: &Path, open_files: OpenFiles) -> Result<Self, Error> {
+        // Kafka's `log.dirs` is a list.
+        if path.as_os_str().as_encoded_bytes().contains(&b',') && !path.is_dir() {
+            return Err(Error::SeveralFolders(path.into()));
+        }
         let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
         let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
         format.map_or(Ok(()), |found| check_format(path, found))?;
@@ -64,6 +74,24 @@ impl Folder {
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
         }
         Ok(Self { metadata: Arc::new(metadata), logs: Arc::new(logs) })
+    }
+
+    fn is_hidden(&self) -> bool {
+        self.metadata.is_hidden() || self.logs.is_hidden()
+    }
+
+    /// Stops the broker once its next start would not find what it stores. A disk may hang, so this has a thread of its own.
+    pub fn watch(self, control: Mailbox<ControlMail>) -> io::Result<Arc<AtomicBool>> {
+        let was_hidden = Arc::new(AtomicBool::new(false));
+        let noted = Arc::clone(&was_hidden);
+        let watch = move || {
+            while !self.is_hidden() {
+                std::thread::sleep(LOOK_EVERY);
+            }
+            noted.store(true, Ordering::SeqCst);
+            control.send(ControlMail::Input(ControlInput::Terminate));
+        };
+        std::thread::Builder::new().name("folder".into()).spawn(watch).map(|_| was_hidden)
     }
 }
 

@@ -37,5 +37,5 @@ pub use error::Error;
 pub use floating::FloatingIp;
 pub use peer::Secret;
 pub use process::exit_soon;
-pub use shoal_node::quorum::{Instruction, Report, Step, next_step_of_init};
+pub use shoal_node::quorum::{Copies, Instruction, Report, Step, next_step_of_adopt, next_step_of_init};
 pub use start::{Config, run};

@@ -4,6 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::thread;
 
 use mio::Interest;
@@ -57,8 +58,8 @@ pub struct Config {
 pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
-    let Folder { metadata, logs } =
-        folder::once_there_is_room(|| Folder::open(&config.data_dir, open_files))?;
+    let folder = folder::once_there_is_room(|| Folder::open(&config.data_dir, open_files))?;
+    let Folder { metadata, logs } = folder.clone();
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
     let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
     let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
@@ -159,11 +160,15 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(Error::System)?;
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
+    let was_hidden = folder.watch(reactor.mailbox()).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
     // The reason may be that the machine was put back to a snapshot, and its memo with it.
     let outcome =
         ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
             .run();
+    if outcome.is_ok() && was_hidden.load(Ordering::SeqCst) {
+        return Err(Error::FolderHidden(config.data_dir));
+    }
     outcome.inspect_err(|_| metadata.discard_memo())
 }
 

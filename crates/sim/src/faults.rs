@@ -392,6 +392,13 @@ impl Sim {
         self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), *rotten);
     }
 
+    /// The same for both of its folders.
+    pub fn restore_folders(&self, backup: &Backup) {
+        self.restore_files(backup);
+        let (disk, rotten) = &backup.disks[Drive::Metadata as usize];
+        self.replace_disk(backup.broker, Drive::Metadata, disk.copy_files(), *rotten);
+    }
+
     /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
     pub fn revert(&self, backup: &Backup) {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;

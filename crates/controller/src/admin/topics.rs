@@ -40,6 +40,7 @@ pub fn create(
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
     names::check_free(image, &name)?;
+    let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
     let assignment = assign(image, layout, None, partitions)?;
 
     let id = image.next_topic_id();
@@ -60,6 +61,9 @@ pub fn create(
         format!("topic {name} created with {size} of {}", words::count(assignment.lists[0].len(), "copy"));
     names::take(draft, &name);
     draft.push(Record::TopicCreated { id, uuid, name });
+    if wants_default && assignment.lists[0].len() < Topic::DEFAULT_COPIES {
+        draft.push(Record::TopicBeganNarrow(id));
+    }
     if !config.given.is_empty() {
         draft.push(Record::TopicConfigured(id, Box::new(config)));
     }

@@ -196,7 +196,7 @@ impl Repair {
         mover.shunned = self.recall.shunned(draft.now());
         mover.evacuate(draft, &lost);
         mover.relieve(draft);
-        mover.widen_groups_topic(draft);
+        mover.widen_narrow_topics(draft);
         let called_off = self.recall.step(draft, &mut mover, &lost);
         mover.leave_out_the_held_down();
         let mut veto = self.load.step(draft, &mut mover, &self.samples, alarm);
@@ -235,6 +235,7 @@ impl Repair {
             let id = broker.id();
             if !broker.is_live() && alarm.has_lasted(draft, broker, FORGET_AFTER.get()) {
                 draft.push(Record::BrokerRemoved(id));
+                draft.push(Record::DiskDrained(id, broker.registration.disk_id()));
                 crate::names::excuse_removed(draft);
                 draft.note(format!("broker {id} removed: it is drained and down"));
             } else if broker.is_live() && !self.told_empty.contains(&id) {

@@ -179,15 +179,15 @@ impl<'a> Mover<'a> {
         }
     }
 
-    /// Nobody chose how many copies the groups' topic has, so it gains them as a small cluster grows.
-    pub fn widen_groups_topic(&mut self, draft: &mut Draft) {
+    pub fn widen_narrow_topics(&mut self, draft: &mut Draft) {
         let image = draft.image().clone();
-        let Some(topic) = image.topic_named(Topic::OF_GROUPS) else { return };
-        for (id, partition) in topic.partitions().filter(|(id, _)| !topic.pinned.contains(&id.index)) {
+        let partitions = image.topics().filter(|topic| topic.widens()).flat_map(Topic::partitions);
+        for (id, partition) in partitions.filter(|&(id, _)| !is_pinned(&image, id)) {
             let mut group = self.layout.seats(partition.destination());
             if group.len() < Topic::DEFAULT_COPIES
                 && partition.leader.is_some()
                 && !partition.is_moving()
+                && !self.is_saturated()
                 && let Some(to) = self.host_beside(id, &group, &group)
             {
                 self.layout.remove(&group);

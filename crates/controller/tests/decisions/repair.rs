@@ -73,6 +73,23 @@ fn the_topic_of_groups_gains_copies_as_a_cluster_of_one_grows() {
 }
 
 #[test]
+fn so_does_any_topic_whose_count_of_copies_nobody_chose() {
+    let mut world = World::new(1, 1);
+    world.create_as("default", NewPartitions::Placed { count: Some(40), copies: None }).unwrap();
+    world.create_as("one", NewPartitions::Placed { count: Some(4), copies: Some(1) }).unwrap();
+    world.create_as("placed", NewPartitions::Assigned(vec![ids([0])])).unwrap();
+    for (broker, default) in [(1, 2), (2, 3), (3, 3)] {
+        world.queue_start(broker, format!("other-{broker}"));
+        world.commit();
+        world.run_to_rest();
+        for (name, copies) in [("default", default), ("one", 1), ("placed", 1)] {
+            let mut partitions = world.image.topic_named(name).unwrap().partitions();
+            assert!(partitions.all(|(_, it)| it.in_sync().count() == copies), "{name}");
+        }
+    }
+}
+
+#[test]
 fn a_flapping_broker_is_given_no_leadership() {
     let mut world = world(3, 3);
     for _ in 0..10 {
@@ -184,4 +201,13 @@ fn a_drained_broker_is_emptied_and_forgotten_once_it_stops() {
     world.send(4, Request::HandOver);
     world.run_to_rest();
     assert!(world.image.broker(BrokerId(4)).is_none());
+
+    world.queue_start(4, world.rack(BrokerId(1)).to_owned());
+    world.commit();
+    world.run_to_rest();
+    assert_eq!(held_by(&world, 4), 0);
+    world.admin(Admin::Drain { broker: BrokerId(4), cancel: true }).unwrap();
+    world.restart([4]);
+    world.run_to_rest();
+    assert!(held_by(&world, 4) > 0);
 }

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
 use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
+use shoal_quorum::{Quorum, Site};
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
@@ -22,6 +23,7 @@ pub struct Envelope<T> {
     /// `None` from a broker that has not found its cluster yet.
     pub cluster: Option<ClusterId>,
     pub from: Sender,
+    pub site: Site,
     pub body: T,
 }
 
@@ -58,8 +60,15 @@ pub struct Errand {
     pub token: u64,
 }
 
-pub fn seal<T: Serialize>(cluster: Option<ClusterId>, from: Sender, body: T) -> Bytes {
-    shoal_base::encode(&Envelope { version: VERSION, cluster, from, body }).into()
+pub fn seal<T: Serialize>(quorum: &Quorum, from: Sender, body: T) -> Bytes {
+    shoal_base::encode(&Envelope {
+        version: VERSION,
+        cluster: quorum.cluster(),
+        from,
+        site: quorum.site(),
+        body,
+    })
+    .into()
 }
 
 pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use shoal_base::{ClusterId, Now, Sender};
 use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::Request;
@@ -38,13 +39,13 @@ impl ControlPlane {
         match input {
             ControlInput::Datagram(bytes) => {
                 if let Some(envelope) =
-                    envelope::open(&bytes).filter(|envelope| self.is_ours(envelope.cluster))
+                    self.open(now, &bytes).filter(|envelope| self.is_ours(envelope.cluster))
                 {
                     self.membership.handle_message(now, envelope.from, envelope.body, Way::Udp);
                 }
             }
             ControlInput::Message(bytes) => {
-                if let Some(Envelope { from, cluster, body, .. }) = envelope::open(&bytes) {
+                if let Some(Envelope { from, cluster, body, .. }) = self.open(now, &bytes) {
                     self.membership.handle_sign_of_life(from);
                     self.handle_letter(now, from, cluster, body);
                 }
@@ -106,6 +107,23 @@ impl ControlPlane {
             }
             ControlInput::Terminate => self.life.terminate(now.at),
         }
+    }
+
+    fn open<T: DeserializeOwned>(&mut self, now: Now, bytes: &[u8]) -> Option<Envelope<T>> {
+        let envelope: Envelope<T> = envelope::open(bytes)?;
+        let Envelope { from, cluster, site, .. } = envelope;
+        if !self.quorum.is_of_another_site(from, cluster, site) {
+            return Some(envelope);
+        }
+        if now.at >= self.next_word_of_copies {
+            self.next_word_of_copies = now.at + super::NEXT_COMPLAINT;
+            tracing::warn!(
+                "ignoring a broker {} at {}, as a copy: its address is new, and its --join names no broker of ours",
+                from.id,
+                from.address
+            );
+        }
+        None
     }
 
     pub(super) fn handle_letter(

@@ -116,7 +116,7 @@ impl Life {
         if self.was_draining && world.image.broker(self.me.id).is_none() {
             // That is no failure, or a supervisor would undo the drain by starting us again.
             tracing::warn!(
-                "broker {} was drained and has been forgotten; start it again to rejoin",
+                "broker {} was drained and has been forgotten; if it is started again on this disk, it stays drained",
                 self.me.id
             );
             return Some(Step::Exit(Ok(())));

@@ -97,6 +97,7 @@ pub struct ControlPlane {
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
     complain_at: Option<Moment>,
+    next_word_of_copies: Moment,
     polled_at: Moment,
     /// Until then, what it believes of the controller may be from before a long pause.
     doubtful_until: Option<Moment>,
@@ -132,6 +133,7 @@ impl ControlPlane {
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
             complain_at: None,
+            next_word_of_copies: now.at,
             polled_at: now.at,
             doubtful_until: None,
             stirred: false,
@@ -288,10 +290,7 @@ impl ControlPlane {
                 quorum::Output::Send { to, message } => {
                     last.take_if(|(sent, _)| *sent != message);
                     let (_, sealed) = last.get_or_insert_with(|| {
-                        (
-                            message.clone(),
-                            envelope::seal(self.quorum.cluster(), self.me, Letter::Quorum(message)),
-                        )
+                        (message.clone(), envelope::seal(&self.quorum, self.me, Letter::Quorum(message)))
                     });
                     self.outputs.push(ControlOutput::Message(to, sealed.clone()));
                 }
@@ -348,7 +347,9 @@ impl ControlPlane {
     }
 
     fn poll_membership(&mut self, now: Now) {
-        let Some(cluster) = self.quorum.cluster() else { return };
+        if self.quorum.cluster().is_none() {
+            return;
+        }
         let mut outputs = Vec::new();
         self.membership.poll(now, &mut outputs);
         for output in outputs {
@@ -358,7 +359,7 @@ impl ControlPlane {
                 }
                 membership::Output::Send { to, message, way: Way::Udp } => {
                     self.outputs
-                        .push(ControlOutput::Datagram(to, envelope::seal(Some(cluster), self.me, message)));
+                        .push(ControlOutput::Datagram(to, envelope::seal(&self.quorum, self.me, message)));
                 }
                 membership::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 membership::Output::Lost(broker) => {
@@ -487,7 +488,7 @@ impl ControlPlane {
     }
 
     fn post(&mut self, to: SocketAddr, letter: &Letter) {
-        self.outputs.push(ControlOutput::Message(to, envelope::seal(self.quorum.cluster(), self.me, letter)));
+        self.outputs.push(ControlOutput::Message(to, envelope::seal(&self.quorum, self.me, letter)));
     }
 }
 

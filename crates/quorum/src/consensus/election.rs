@@ -342,7 +342,8 @@ impl Consensus {
     pub(super) fn poll_election(&mut self, now: Moment, state: &State) {
         let alone = self.voters.len() == 1;
         // A lone voter wins as it stands, and raft-rs insists that a winner's log is synced.
-        let able = if alone { self.writer.is_clean() } else { self.is_willing(now) };
+        let able =
+            if alone { self.writer.is_clean() && !self.awaits_adoption() } else { self.is_willing(now) };
         if let Some((_, trial)) = self.election.put_off.take_if(|(at, _)| *at <= now)
             && self.voters.contains(&trial.from)
         {

@@ -67,6 +67,8 @@ pub struct Consensus {
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
+    /// It has heard from a voter whose folder is neither new nor a copy (`member/adoption.rs`).
+    has_met_original: bool,
     election: Election,
     leadership: Option<Leadership>,
     pub writer: Writer,
@@ -108,6 +110,7 @@ impl Consensus {
             is_roll_complete: false,
             witnessed: None,
             aside: false,
+            has_met_original: false,
             election: Election::new(seed, now),
             leadership: None,
             writer,
@@ -170,6 +173,16 @@ impl Consensus {
         self.began_blank |= self.had_later_voters;
     }
 
+    /// A disk that is known to have gone back only by its machine's memo is left to the rules for those.
+    pub fn awaits_adoption(&self) -> bool {
+        self.past.is_copy && !self.had_later_voters && !self.has_met_original && self.is_voter()
+    }
+
+    pub fn take_for_original(&mut self) {
+        self.past.is_copy = false;
+        self.writer.note_change(None);
+    }
+
     /// An operator has said that our log is all that there is.
     pub fn give_up_forgotten(&mut self) {
         self.began_blank = false;
@@ -191,7 +204,7 @@ impl Consensus {
     }
 
     fn is_willing(&self, now: Moment) -> bool {
-        !self.aside && !self.writer.is_stuck(now)
+        !self.aside && !self.awaits_adoption() && !self.writer.is_stuck(now)
     }
 
     fn promise(&self) -> Promise {
@@ -256,6 +269,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
+        self.has_met_original |= !blank && !past.is_copy;
         peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);

@@ -1,5 +1,6 @@
 //! A broker that knows its cluster: it applies what is committed, and passes events between the parts.
 
+mod adoption;
 mod roll_call;
 mod take_over;
 mod witness;
@@ -89,7 +90,7 @@ impl Member {
     }
 
     pub fn waiting_for(&self, now: Moment) -> Option<String> {
-        if let Some(awaited) = self.awaited_for_history(now) {
+        if let Some(awaited) = self.awaited_for_history(now).or_else(|| self.awaited_for_adoption(now)) {
             Some(awaited)
         } else if self.controller(now).is_some() {
             None

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, Sender};
+use shoal_base::{Moment, Now, Sender, mark};
 use shoal_metadata::{Delta, Event, Record};
 
 use super::Member;
@@ -22,8 +22,8 @@ const TERM_LEAP: u64 = 1_000_000;
 const INDEX_LEAP: u64 = 1_000_000_000;
 
 pub struct TakeOver {
-    /// The newest term in which it may happen.
-    term: u64,
+    /// The newest term in which it may happen. `None` if it is to adopt backups, and lapses once nothing waits for that.
+    term: Option<u64>,
     at: Moment,
     next_ask: Moment,
     /// The end of the furthest log that a peer has offered, and when it last did.
@@ -34,7 +34,11 @@ pub struct TakeOver {
 
 impl TakeOver {
     pub fn new(now: Moment, term: u64) -> Self {
-        Self { term, at: now + TAKE_OVER_AFTER, next_ask: now, offer: None, deposed: None }
+        Self { term: Some(term), ..Self::of_backups(now) }
+    }
+
+    pub fn of_backups(now: Moment) -> Self {
+        Self { term: None, at: now + TAKE_OVER_AFTER, next_ask: now, offer: None, deposed: None }
     }
 
     pub fn deadline(&self) -> Moment {
@@ -90,7 +94,9 @@ impl Member {
         let Some(TakeOver { term, offer, deposed, .. }) = self.gather(now) else { return Ok(()) };
         let refusal = if let Some(controller) = self.controller(now).filter(|it| Some(*it) != deposed) {
             Some(format!("broker {} was the controller a moment ago", controller.id))
-        } else if self.consensus.term() > term {
+        } else if term.is_none() && !self.consensus.awaits_adoption() {
+            Some("a voter has its original folder".to_owned())
+        } else if term.is_some_and(|term| self.consensus.term() > term) {
             Some(format!("the cluster has moved on to term {}", self.consensus.term()))
         } else {
             (self.state.index() == 0).then(|| "this broker has none of the metadata".to_owned())
@@ -116,17 +122,23 @@ impl Member {
         state.image.index =
             self.consensus.unmet_witness().map_or(state.index(), |(_, index)| index) + INDEX_LEAP;
         state.image.leap_past_lost_decisions();
-        let text = format!(
-            "broker {} took over as the only voter by an operator's override; decisions that only the other \
-             voters held are lost, and acknowledged writes may be lost with them",
-            self.me.id
-        );
+        mark!("quorum: backups are adopted", if term.is_none());
+        let text = match term {
+            Some(_) => format!(
+                "broker {} took over as the only voter by an operator's override; decisions that only the other \
+                 voters held are lost, and acknowledged writes may be lost with them",
+                self.me.id
+            ),
+            None => "the cluster was started from backups; what was written or decided after them is lost"
+                .to_owned(),
+        };
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
         state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
         self.is_restart = false;
         self.pulses.expire(now);
         self.consensus.give_up_forgotten();
+        self.consensus.take_for_original();
         self.consensus.enter_term(now, state.term);
         self.install(now, state);
         Ok(())

@@ -5,6 +5,7 @@
 mod addresses;
 mod anchors;
 mod chaos;
+mod copies;
 mod failover;
 mod folders;
 mod forgetting;

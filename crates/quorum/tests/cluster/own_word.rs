@@ -178,6 +178,7 @@ fn voters_whose_files_were_all_copied_go_on_together_and_are_then_doubted_no_mor
     let mut world = World::formed(1, 5, 5);
     (0..5).for_each(|n| world.cut_power(n));
     (0..5).for_each(|n| world.restart_with(n, world.machines[n].disk.copy_files()));
+    world.adopt(shoal_quorum::Copies::Moved);
     world.settle();
     (0..5).for_each(|n| world.cut_power(n));
     (0..4).for_each(|n| world.start(n));

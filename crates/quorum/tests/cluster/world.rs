@@ -10,7 +10,9 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, ClusterId, Incarnation, Moment, Now, Sender, decode, encode};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_metadata::Record;
-use shoal_quorum::{Config, JoinList, Output, Quorum, StartError, Step, next_step_of_init};
+use shoal_quorum::{
+    Config, Copies, JoinList, Output, Quorum, Site, StartError, Step, next_step_of_adopt, next_step_of_init,
+};
 
 use crate::ledger::{Ledger, last_decision};
 use crate::process::{Process, rack_of};
@@ -56,7 +58,7 @@ pub struct Machine {
 }
 
 pub enum Event {
-    Message(Sender, Option<ClusterId>, Vec<u8>),
+    Message(Sender, Option<ClusterId>, Site, Vec<u8>),
     Register(Sender),
     Lost(BrokerId),
     Refused(SocketAddr),
@@ -306,6 +308,15 @@ impl World {
         next_step_of_init(&reports, reports.len() == seeds.len())
     }
 
+    /// Runs `shoal adopt` on all that run.
+    pub fn adopt(&mut self, copies: Copies) {
+        let reports = Vec::from_iter(self.running().map(|(_, it)| it.quorum.report()));
+        let Step::Tell(run, instruction) = next_step_of_adopt(&reports, true, copies) else {
+            panic!("nobody waits for it:\n{}", self.describe())
+        };
+        self.with(machine_at(run.address), |it, now| it.quorum.handle_instruction(now, instruction));
+    }
+
     fn run_until(&mut self, end: Moment) {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), (n, event)) = next.remove_entry();
@@ -322,7 +333,9 @@ impl World {
         let wait = machine.paused_until.max(disk_wait.unwrap_or_default()) - now.at;
         match event {
             _ if !wait.is_zero() => return self.schedule(wait, n, event),
-            Event::Message(from, cluster, bytes) => match decode(&bytes) {
+            Event::Message(from, cluster, site, _)
+                if process.quorum.is_of_another_site(from, cluster, site) => {}
+            Event::Message(from, cluster, _, bytes) => match decode(&bytes) {
                 Ok(message) => process.quorum.handle_message(now, from, cluster, message),
                 Err(_) => assert!(self.garbling > 0.0),
             },
@@ -342,7 +355,7 @@ impl World {
         let (now, mut outputs) = (self.time(), Vec::new());
         let process = self.machines[n].process.as_mut().unwrap();
         let controller = process.poll(now, &mut outputs);
-        let (me, cluster) = (process.me, process.quorum.cluster());
+        let (me, cluster, site) = (process.me, process.quorum.cluster(), process.quorum.site());
         let is_checked = self.garbling == 0.0 && !self.may_fork;
         if process.quorum.take_delta().is_some() && is_checked {
             self.ledger.check_image(me.id, process.quorum.image());
@@ -367,7 +380,7 @@ impl World {
                     }
                     self.machines[n].sent_messages += 1;
                     self.machines[n].sent_bytes += bytes.len();
-                    self.transmit(n, to, || Event::Message(me, cluster, bytes.clone()));
+                    self.transmit(n, to, || Event::Message(me, cluster, site, bytes.clone()));
                 }
                 Output::Disk(job) => {
                     assert!(self.machines[n].process.as_mut().unwrap().job.replace(job).is_none());

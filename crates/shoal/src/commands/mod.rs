@@ -1,6 +1,7 @@
 //! One file for each subcommand, holding its `Args` and its `run`.
 
 mod acl;
+mod adopt;
 mod bench;
 mod broker;
 mod consume;
@@ -32,6 +33,8 @@ pub enum Command {
     Broker(broker::Args),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
+    /// Let a cluster go on whose data folders were all restored from backups, or moved
+    Adopt(adopt::Args),
     /// Start nine brokers, kill a rack of them under load, and check that nothing was lost
     Demo(demo::Args),
     /// Run a whole cluster on this machine, until Ctrl-C
@@ -88,6 +91,7 @@ impl Command {
         match self {
             Self::Broker(args) => broker::run(args),
             Self::Init(args) => init::run(args),
+            Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Status(args) => status::run(args),

@@ -52,7 +52,7 @@ fn a_frozen_leader_deletes_nothing_by_a_retention_that_was_lengthened_meanwhile(
 }
 
 #[test]
-fn a_disk_that_is_mounted_under_a_running_broker_is_not_written_to() {
+fn a_disk_that_is_mounted_under_a_running_broker_stops_it_and_is_not_written_to() {
     without_load(3, |cluster| {
         // Enough to reach segments and a checkpoint, whose names a new store uses as well.
         let (all, value) = (cluster.everyone(), "v".repeat(10_000));
@@ -62,16 +62,21 @@ fn a_disk_that_is_mounted_under_a_running_broker_is_not_written_to() {
         let topic = OwnTopic::create(cluster, "t", 3, &[]);
         fill(cluster, &topic);
         start_without_logs(cluster);
+        let other = OwnTopic::create(cluster, "other", 3, &[]);
+        fill(cluster, &other);
 
+        // Each broker stops by itself, and writes as it does so.
         let mounts = Vec::from_iter(all.iter().map(|&broker| cluster.disk(broker).mount_late("logs")));
         let files =
             |cluster: &Cluster| Vec::from_iter(all.iter().map(|&it| cluster.disk(it).files_in("logs")));
         let before = files(cluster);
-        fill(cluster, &OwnTopic::create(cluster, "other", 3, &[]));
-        cluster.kill(&all);
+        all.iter().for_each(|&broker| assert_eq!(cluster.await_exit(broker).code(), Some(1)));
         assert_eq!(files(cluster), before);
 
         drop(mounts);
+        cluster.start(&all);
+        assert_eq!(other.read(cluster).len(), 3000);
+        cluster.kill(&all);
         all.iter().for_each(|&broker| cluster.disk(broker).mount_again("logs"));
         cluster.start(&all);
         assert_eq!(topic.read(cluster).len(), 3000);

@@ -124,6 +124,15 @@ fn a_broker_id_that_is_in_use() {
 }
 
 #[test]
+fn a_list_of_data_folders() {
+    let folder = Folder::new();
+    for list in ["a,/b", "a, b", "a,"] {
+        refuses(shoal("broker --id 0 --data-dir").arg(folder.join(list)), &["--data-dir takes one folder"]);
+    }
+    assert_eq!(std::fs::read_dir(folder.join("")).unwrap().count(), 0);
+}
+
+#[test]
 fn a_data_folder_that_is_locked() {
     let mut cluster = Cluster::of(1);
     let data_dir = cluster.layout().data_dir(0).display().to_string();

@@ -58,6 +58,7 @@ fn the_check_notices_when_the_only_copy_is_rolled_back() {
             cluster.kill(&[0]);
             copy_folder(from, to);
             cluster.revive(&[0])?;
+            cluster.tell_all(&["adopt", "--moved"])?;
         }
         Ok(())
     });

@@ -35,6 +35,7 @@ fn is_read_as_before(name: &str) {
         broker.arg(old.join("data")).env("SHOAL_ADMIN_PASSWORD", "admins-password");
         let mut broker = cluster.folder.start(start, &mut broker);
         broker.prints("listening for clients");
+        cluster.shell(&format!("shoal adopt --moved --join {peer_listen}"));
         cluster.shell(&format!("bash {OLD_FOLDERS}/look.sh | diff - {}/seen", old.display()));
     }
 }

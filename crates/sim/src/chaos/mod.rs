@@ -7,6 +7,7 @@
 mod addresses;
 mod bad_start;
 pub mod calm;
+mod copied_folders;
 mod crowding;
 mod disaster;
 mod late_mount;
@@ -133,6 +134,8 @@ async fn storm(sim: Sim) {
         bad_start::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.1)) {
         disaster::strand_a_copy(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        copied_folders::strike(&sim).await;
     }
 }
 

@@ -111,7 +111,7 @@ async fn unfold(sim: &Sim) {
     mark!("operator: takes over, and nothing is lost");
 }
 
-async fn keeps_its_promises_again(sim: &Sim) {
+pub async fn keeps_its_promises_again(sim: &Sim) {
     let config = vec![("retention.ms", "-1".to_owned()), ("min.insync.replicas", "2".to_owned())];
     let topic = NewTopic { name: "afterwards".to_owned(), partitions: 1, copies: 3, config };
     let partition = sim.create_topic(&topic).await.remove(0);
