@@ -115,7 +115,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::VersionRaised(Version(35)),
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
         Record::TopicBeganNarrow(topic),
-        Record::DiskDrained(BrokerId(5), NonZero::new(40).map(DiskId)),
+        Record::DiskDrained(BrokerId(5), NonZero::new(40).map(shoal_base::DiskId)),
     ]
 }
 
@@ -168,6 +168,8 @@ fn records_and_images_keep_their_bytes() {
         kind 35: 5b364cbe
         kind 36: f38d8826
         kind 37: da01c450
+        kind 38: 061eb515
+        kind 39: 48bac528
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);

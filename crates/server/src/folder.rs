@@ -9,7 +9,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{self, AtomicBool};
 use std::time::Duration;
 
 use shoal_disk::{Disk, FolderDisk, is_full};
@@ -88,7 +88,7 @@ impl Folder {
             while !self.is_hidden() {
                 std::thread::sleep(LOOK_EVERY);
             }
-            noted.store(true, Ordering::SeqCst);
+            noted.store(true, atomic::Ordering::SeqCst);
             control.send(ControlMail::Input(ControlInput::Terminate));
         };
         std::thread::Builder::new().name("folder".into()).spawn(watch).map(|_| was_hidden)

@@ -10,6 +10,7 @@ use std::thread;
 use mio::Interest;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
+use shoal_disk::Disk;
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
 use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy, StartError};

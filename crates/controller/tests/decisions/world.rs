@@ -1,13 +1,14 @@
 //! A controller, its image, and brokers that do as they are told. Every record is checked as it commits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::time::{Duration, Instant};
 
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict};
+use shoal_base::{BrokerId, DiskId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict};
 use shoal_controller::Controller;
 use shoal_metadata::{
-    Admin, AgeClock, Delta, DiskUsage, Endpoint, Image, InSyncProposal, LogReport, NewPartitions, Partition,
-    Record, RefusalKind, Registration, Request, Standing, Usage, UsageReport,
+    Admin, AgeClock, Delta, DiskMark, DiskUsage, Endpoint, Image, InSyncProposal, LogDisk, LogReport,
+    NewPartitions, Partition, Record, RefusalKind, Registration, Request, Standing, Usage, UsageReport,
 };
 
 /// The first partition of the first topic.
@@ -228,7 +229,7 @@ impl World {
             floating_ip: None,
             client_endpoint: Endpoint { host: "localhost".to_owned(), port: 9092 },
             peer_address: ([127, 0, 0, 1], 9093).into(),
-            disk: None,
+            disk: Some(LogDisk::new(DiskMark { id: DiskId(NonZero::<u32>::MIN), birth: None, frames: 0 })),
         };
         let replaces = self.image.broker(BrokerId(id)).map(|broker| broker.incarnation());
         self.controller.handle_request(

@@ -17,6 +17,7 @@ fn restored(size: usize) -> (World, i64) {
     world.commit(vec![]);
     (0..size).for_each(|n| world.cut_power(n));
     world.run(ms(10));
+    world.ledger = Default::default();
     backups.into_iter().enumerate().for_each(|(n, (disk, _))| world.restart_with(n, disk));
     (world, kept)
 }

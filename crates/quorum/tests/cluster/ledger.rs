@@ -27,7 +27,7 @@ fn decisions(image: &Image) -> impl Iterator<Item = &Event> {
     image
         .events()
         .rev()
-        .filter(|event| !["took over", "has gone back"].iter().any(|it| event.text.contains(it)))
+        .filter(|event| !["took over", "from backups", "has gone back"].iter().any(|it| event.text.contains(it)))
 }
 
 pub fn decision(name: i64, image: &Image) -> Record {
