@@ -58,6 +58,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## A cluster that runs itself
 
 - [founding](founding.md): why founding a cluster is a command.
+- [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.

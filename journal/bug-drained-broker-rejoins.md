@@ -1,9 +1,6 @@
 # drained-broker-rejoins
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** A drained broker that has been down or cut off for 30 s is forgotten. If something then starts it again, as a reboot, Kubernetes or our Compose file does, it joins as a new broker and is given copies. So does one under systemd that never heard of its drain.
-Disable it as soon as its drain has ended, and see in `shoal status` that it holds nothing before you wipe it. The case `drained-broker-reboots` is expected to fail.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the operator's tools, at `d6bdc8e`.
 
@@ -17,4 +14,5 @@ and the case `drained-broker-rejoins` failed before the fix.
 A first fix ended with 0 whenever the broker was forgotten. An independent check of it found that a broker whose registration a take-over had lost then stayed down, and said that it had been drained.
 The case `forgotten-broker-ends-as-drained` shows that.
 
-**What could still be tried.** The metadata could remember the disk of a forgotten broker, and register a broker on that disk as draining. That changes the format and what "forgets" promises, and was not built.
+**The rest.** A reboot, Kubernetes or Compose started it all the same, and it got the only copy of 2 partitions of 12. The metadata now remembers the disk of each broker that was drained and forgotten, and one that registers with that disk is
+draining again in the same decision. The case `drained-broker-reboots` holds. Remembering the id alone would also have caught a broker that is started after its disk was wiped. But that is just how a new broker takes over a free id, which must work. The cost is 8 bytes for each such id.

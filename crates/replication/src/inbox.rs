@@ -182,7 +182,12 @@ impl Replicas {
         self.roles.values_mut().for_each(|role| role.stop_leading(&mut self.cx));
     }
 
-    fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
+    pub(crate) fn refuse_if_ended(
+        &mut self,
+        from: BrokerId,
+        partition: PartitionId,
+        theirs: LeaderEpoch,
+    ) -> bool {
         let image = &self.cx.image;
         if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
             self.cx.links.send(from, &Message::TopicDeleted { partition, index: image.index });

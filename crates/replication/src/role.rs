@@ -134,11 +134,13 @@ impl Replicas {
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
-            // Its leader may be far behind, and would go on serving reads.
-            if let (Role::Follower(follower), None) = (&role, image.topic(id.topic)) {
-                cx.links.send(follower.leader, &Message::TopicDeleted { partition: id, index: image.index });
+            // Its leader may be far behind, and would go on serving a deleted topic, or waiting for our answer to a batch.
+            if let Role::Follower(follower) = &role
+                && (image.topic(id.topic).is_none() || cx.log(id).committed() < cx.log(id).end())
+            {
+                self.refuse_if_ended(follower.leader, id, follower.session.epoch);
             }
-            role.end(cx);
+            role.end(&mut self.cx);
         }
         if is_leftover && !self.try_to_remove(id) {
             return;

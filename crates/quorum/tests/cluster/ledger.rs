@@ -24,10 +24,9 @@ pub fn last_decision(image: &Image) -> i64 {
 
 /// Newest first. The quorum adds events of its own, which are all alarms.
 fn decisions(image: &Image) -> impl Iterator<Item = &Event> {
-    image
-        .events()
-        .rev()
-        .filter(|event| !["took over", "from backups", "has gone back"].iter().any(|it| event.text.contains(it)))
+    image.events().rev().filter(|event| {
+        !["took over", "from backups", "has gone back"].iter().any(|it| event.text.contains(it))
+    })
 }
 
 pub fn decision(name: i64, image: &Image) -> Record {
