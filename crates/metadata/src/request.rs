@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version, Versions};
 use smallvec::SmallVec;
 
 use crate::{
@@ -26,6 +26,7 @@ pub enum Request {
     Register {
         registration: Registration,
         replaces: Option<Incarnation>,
+        versions: Versions,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,
@@ -79,11 +80,6 @@ pub enum Request {
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
-    /// It is this date, or later. `replaces` keeps a request that was delayed from setting the record back.
-    RenewDate {
-        unix_ms: i64,
-        replaces: Option<i64>,
-    },
 }
 
 impl Request {
@@ -100,7 +96,6 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
-            | Self::RenewDate { .. }
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,
@@ -246,6 +241,7 @@ pub enum Admin {
         changes: BTreeMap<String, Option<String>>,
         edits: BTreeMap<String, ListEdit>,
     },
+    RaiseVersion(Version),
     /// Go on without this broker, which is down, though it may hold what restarted brokers have forgotten.
     Gone {
         broker: BrokerId,
@@ -311,6 +307,7 @@ pub enum RefusalKind {
     NameHeld,
     ForbiddenOnTopic,
     ForbiddenOnCluster,
+    InvalidVersion,
 }
 
 /// The metadata quorum as one broker sees it.

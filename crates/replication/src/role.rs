@@ -9,7 +9,6 @@ use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::hearing::Hearing;
 use crate::leader::Leader;
-use crate::message::Message;
 use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
@@ -83,6 +82,7 @@ impl Replicas {
             }
         }
         self.cx.image = image.clone();
+        self.cx.store.set_version(image.version);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
         self.cx.store.skip_set_aside_numbers(reported.unwrap_or(0));

@@ -9,7 +9,7 @@ use std::thread;
 
 use mio::Interest;
 use shoal_auth::Password;
-use shoal_base::{BrokerId, ClusterId, Incarnation};
+use shoal_base::{BrokerId, ClusterId, Incarnation, Versions};
 use shoal_disk::Disk;
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
@@ -93,6 +93,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     };
     let mut node = shoal_node::Config {
         registration,
+        versions: Versions::SUPPORTED,
         join: Vec::new(),
         pinned: config.cluster,
         logs_of: of_logs.cluster,

@@ -1,7 +1,7 @@
 //! The cluster's health, as one broker sees it.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, Stall, Version, Versions};
 use shoal_metadata::{ClockState, Duty, Image, QuorumStatus};
 
 use crate::census::Census;
@@ -45,6 +45,8 @@ pub struct Status {
     pub registered: bool,
     /// Of the broker that answered.
     pub version: String,
+    /// `None` from a broker that has no metadata, or is older than cluster versions.
+    pub cluster_version: Option<Version>,
     /// Without one, all that follows is only what was last known.
     pub controller: Option<i32>,
     pub voters: Vec<i32>,
@@ -79,8 +81,6 @@ pub struct BrokerStatus {
     pub clock_ahead_ms: Option<i64>,
     /// It is live, and finds that no majority of the voters' clocks agree.
     pub clock_disputed: bool,
-    /// By how much all clocks have leapt ahead, if it is live and does not believe them.
-    pub clock_leap_ms: Option<i64>,
     /// The broker that holds this one's floating address, if that is another.
     pub address_held_by: Option<i32>,
     /// It is live, and has lately failed to add or remove a floating address.
@@ -97,6 +97,8 @@ pub struct BrokerStatus {
     pub hold_down_s: u64,
     /// The other brokers have no room for its copies, so they could not all be rebuilt or drained.
     pub irreplaceable: bool,
+    /// The cluster versions that it supports.
+    pub versions: Option<Versions>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,10 +192,6 @@ impl Status {
                     _ => None,
                 },
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
-                clock_leap_ms: match broker.clock {
-                    ClockState::Leapt { ahead_ms } if broker.is_live() => Some(ahead_ms),
-                    _ => None,
-                },
                 address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
                 hook_fails: broker.hook_fails && broker.is_live(),
                 lag_ms: broker.health.duty.lag().map(|lag| lag.took.as_millis() as u64),
@@ -202,6 +200,7 @@ impl Status {
                 lapses: broker.health.lapses,
                 hold_down_s: broker.health.hold_down.as_secs(),
                 irreplaceable: broker.is_irreplaceable,
+                versions: Some(broker.versions),
             }
         });
         let brokers: Vec<_> = brokers.collect();
@@ -216,6 +215,7 @@ impl Status {
             seen_by: from.me.0,
             registered: from.registered,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            cluster_version: (from.image.index > 0).then_some(from.image.version),
             controller: from.quorum.controller.map(|id| id.0),
             voters,
             partitions,

@@ -1,5 +1,5 @@
 //! What control planes send each other. The driver proves that it came from a holder of the secret; the
-//! envelope says from whom, and of which cluster.
+//! envelope says from whom, of which cluster, and in which cluster version.
 
 use std::net::SocketAddr;
 use std::sync::Once;
@@ -7,24 +7,23 @@ use std::sync::Once;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterId, Sender};
+use shoal_base::{ClusterId, Sender, Version, decode, decode_next, encode};
 use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
-use shoal_quorum::{Quorum, Site};
+use shoal_quorum::Site;
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
+use super::{ControlOutput, ControlPlane};
 
-/// Raised when a message changes in a way that older brokers cannot skip.
-const VERSION: u8 = 1;
-
-#[derive(Serialize, Deserialize)]
-pub struct Envelope<T> {
-    version: u8,
+/// It comes before the body, and never changes, so that a broker of any age can read it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The active one, as far as the sender knows. A broker that has no metadata yet speaks the first.
+    pub version: Version,
     /// `None` from a broker that has not found its cluster yet.
     pub cluster: Option<ClusterId>,
     pub from: Sender,
-    pub site: Site,
-    pub body: T,
+    site: Site,
 }
 
 /// The body of everything but gossip. New variants go at the end.
@@ -60,26 +59,45 @@ pub struct Errand {
     pub token: u64,
 }
 
-pub fn seal<T: Serialize>(quorum: &Quorum, from: Sender, body: T) -> Bytes {
-    shoal_base::encode(&Envelope {
-        version: VERSION,
-        cluster: quorum.cluster(),
-        from,
-        site: quorum.site(),
-        body,
-    })
-    .into()
-}
-
-pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {
-    static TOLD: Once = Once::new();
-    let envelope =
-        Some(bytes).filter(|it| it.first() == Some(&VERSION)).and_then(|it| shoal_base::decode(it).ok());
-    if envelope.is_none() {
-        // Its sender has proved the secret, so this is no noise.
-        TOLD.call_once(|| {
-            tracing::warn!("ignoring messages from another version of Shoal; run the same everywhere")
-        });
+impl ControlPlane {
+    pub(super) fn seal(&self, body: &impl Serialize) -> Bytes {
+        encode(&(
+            Envelope {
+                version: self.image().version,
+                cluster: self.cluster(),
+                from: self.me,
+                site: self.quorum.site(),
+            },
+            body,
+        ))
+        .into()
     }
-    envelope
+
+    fn tell_of_copy(&mut self, Sender { id, address, .. }: Sender) {
+        if self.polled_at >= self.next_word_of_copies {
+            self.next_word_of_copies = self.polled_at + super::NEXT_COMPLAINT;
+            tracing::warn!(
+                "ignoring a broker {id} at {address}, as a copy: its address is new, and its --join names no broker of ours"
+            );
+        }
+    }
+
+    pub(super) fn open<T: DeserializeOwned>(&mut self, mut bytes: &[u8]) -> Option<(Envelope, T)> {
+        static TOLD: Once = Once::new();
+        let envelope: Envelope = decode_next(&mut bytes).ok()?;
+        if self.quorum.is_of_another_site(envelope.from, envelope.cluster, envelope.site) {
+            self.tell_of_copy(envelope.from);
+            return None;
+        }
+        if let Err(reason) = self.life.check_not_outdated(envelope.version) {
+            if self.cluster().is_none() || self.cluster() == envelope.cluster {
+                self.outputs.push(ControlOutput::Exit(Err(reason)));
+            }
+            return None;
+        }
+        // Its sender has proved the secret, so this is no noise.
+        let warn =
+            || tracing::warn!("ignoring messages from broker {} that cannot be read", envelope.from.id);
+        Some((envelope, decode(bytes).inspect_err(|_| TOLD.call_once(warn)).ok()?))
+    }
 }

@@ -3,13 +3,12 @@
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use shoal_base::{ClusterId, Now, Sender};
 use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::Request;
 
 use super::echoes::Echo;
-use super::envelope::{self, Envelope, Letter};
+use super::envelope::{Envelope, Letter};
 use super::{ControlOutput, ControlPlane};
 use crate::{FromData, ToData};
 
@@ -38,14 +37,14 @@ impl ControlPlane {
     pub fn handle(&mut self, now: Now, input: ControlInput) {
         match input {
             ControlInput::Datagram(bytes) => {
-                if let Some(envelope) =
-                    self.open(now, &bytes).filter(|envelope| self.is_ours(envelope.cluster))
+                if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes)
+                    && self.is_ours(cluster)
                 {
-                    self.membership.handle_message(now, envelope.from, envelope.body, Way::Udp);
+                    self.membership.handle_message(now, from, body, Way::Udp);
                 }
             }
             ControlInput::Message(bytes) => {
-                if let Some(Envelope { from, cluster, body, .. }) = self.open(now, &bytes) {
+                if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes) {
                     self.membership.handle_sign_of_life(from);
                     self.handle_letter(now, from, cluster, body);
                 }
@@ -107,23 +106,6 @@ impl ControlPlane {
             }
             ControlInput::Terminate => self.life.terminate(now.at),
         }
-    }
-
-    fn open<T: DeserializeOwned>(&mut self, now: Now, bytes: &[u8]) -> Option<Envelope<T>> {
-        let envelope: Envelope<T> = envelope::open(bytes)?;
-        let Envelope { from, cluster, site, .. } = envelope;
-        if !self.quorum.is_of_another_site(from, cluster, site) {
-            return Some(envelope);
-        }
-        if now.at >= self.next_word_of_copies {
-            self.next_word_of_copies = now.at + super::NEXT_COMPLAINT;
-            tracing::warn!(
-                "ignoring a broker {} at {}, as a copy: its address is new, and its --join names no broker of ours",
-                from.id,
-                from.address
-            );
-        }
-        None
     }
 
     pub(super) fn handle_letter(

@@ -20,7 +20,8 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, earliest,
+    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, Version,
+    earliest,
 };
 use shoal_disk::Disk;
 
@@ -132,6 +133,11 @@ impl Store {
         self.background.create(Identity::cluster_file(cluster));
     }
 
+    /// The folder is marked with this cluster version before any later change is stored.
+    pub fn set_version(&mut self, version: Version) {
+        self.journal.set_version(version);
+    }
+
     /// Marks the folder as one that has gone back, before it counts any further frame.
     pub fn note_short_of(&mut self, frames: u64) {
         self.journal.note_short_of(frames);
@@ -146,7 +152,8 @@ impl Store {
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
     /// It stays in memory for a while, so it should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
-        let (committed, arrived) = (self.logs[&id].committed(), self.timekeeper.time(now));
+        let log = &self.logs[&id];
+        let (committed, arrived) = (log.committed(), log.arrival_of(&batch, self.timekeeper.time(now)));
         self.record(id, Change::Append { batch: Stored(batch), arrived, committed });
     }
 
