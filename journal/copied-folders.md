@@ -18,6 +18,8 @@ A voter on a copy does not stand until it has heard from a voter on an original,
 epochs and producer ids that `--take-over` has, and a loss alarm. With `--moved` it only stops counting itself as a copy, which frees the rest.
 
 The first draft told any voter that still waited. Had that one been cut off from the first, both would have taken over. The command now tells nobody while any broker that it asks has a controller or an original vote.
+Two more mistakes were ours. The simulator found that a packet which an original had sent before the restore freed a copy, so only what is addressed to the present run counts. And we had exempted a disk whose machine
+remembers later decisions, meaning rolled-back devices. That is also every restore without a reboot, as the runbook's test showed.
 
 **Cost.** Moving every voter's folder at once needs a command, also for a cluster of one. `shoal up` runs it, and takes copies for backups. A device that is rolled back has no new files, and [cannot be told from a power cut](bug-rollback-unseen.md).
 

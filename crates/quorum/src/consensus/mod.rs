@@ -67,8 +67,8 @@ pub struct Consensus {
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
-    /// It has heard from a voter whose folder is neither new nor a copy (`member/adoption.rs`).
-    has_met_original: bool,
+    /// Its files are copies, and no voter on original ones has spoken to this run (`member/adoption.rs`).
+    is_unexplained_copy: bool,
     election: Election,
     leadership: Option<Leadership>,
     pub writer: Writer,
@@ -91,7 +91,7 @@ struct Peer {
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise, past, had_later_voters } = stored;
+        let Stored { state, log, promise, past, had_later_voters, has_copied_files } = stored;
         let mut consensus = Self {
             me,
             raft: learning::instance(me.id, log, promise),
@@ -110,7 +110,7 @@ impl Consensus {
             is_roll_complete: false,
             witnessed: None,
             aside: false,
-            has_met_original: false,
+            is_unexplained_copy: has_copied_files,
             election: Election::new(seed, now),
             leadership: None,
             writer,
@@ -173,9 +173,8 @@ impl Consensus {
         self.began_blank |= self.had_later_voters;
     }
 
-    /// A disk that is known to have gone back only by its machine's memo is left to the rules for those.
     pub fn awaits_adoption(&self) -> bool {
-        self.past.is_copy && !self.had_later_voters && !self.has_met_original && self.is_voter()
+        self.past.is_copy && self.is_unexplained_copy && self.is_voter()
     }
 
     pub fn take_for_original(&mut self) {
@@ -269,7 +268,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
-        self.has_met_original |= !blank && !past.is_copy;
+        self.is_unexplained_copy &= blank || past.is_copy || to != Some(self.me.incarnation);
         peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);

@@ -89,6 +89,8 @@ pub struct Stored {
     pub past: Past,
     /// The machine remembers more than this, from a time when there were several voters.
     pub had_later_voters: bool,
+    /// The log itself says so, whatever the machine remembers.
+    pub has_copied_files: bool,
 }
 
 impl Stored {
@@ -98,6 +100,7 @@ impl Stored {
             promise: Promise { term: state.term, vote: None, blank: false, committed: state.index() },
             past: Past::default(),
             had_later_voters: false,
+            has_copied_files: false,
             log,
             state,
         }

@@ -132,6 +132,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             file.sync()?;
             disk.sync_names()?;
             stored.had_later_voters = memo::knows_of_later_voters(disk, stored);
+            stored.has_copied_files = stored.past.is_copy;
             stored.past.is_copy |= stored.had_later_voters;
             stored.past.line = memo::inherit(disk, stored, config.me.incarnation);
         }

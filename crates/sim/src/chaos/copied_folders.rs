@@ -27,11 +27,12 @@ async fn unfold(sim: &Sim, copies: Copies) {
     if copies == Copies::Backups {
         sim.heal();
         write_to_a_new_topic(sim, "later").await;
-        everyone.iter().for_each(|&broker| sim.cut_power(broker));
+        // A machine that has not rebooted still remembers the later decisions.
+        let end = sim.roll(|dice| dice.pick(&[Sim::cut_power, Sim::crash]));
+        everyone.iter().for_each(|&broker| end(sim, broker));
         sim.waive("later");
         sim.waive_lost_decisions();
     }
-    sim.expect(TIME_TO_MEND, "the last messages are gone", || !sim.world().has_packets_from(&everyone)).await;
     folders.iter().for_each(|backup| sim.restore_folders(backup));
     everyone.iter().for_each(|&broker| sim.start(broker));
     sim.expect_throughout(secs(5), "copies elect no controller", || sim.controller().is_none()).await;

@@ -10,6 +10,7 @@ pub mod calm;
 mod copied_folders;
 mod crowding;
 mod disaster;
+mod drained;
 mod late_mount;
 mod load;
 mod lone_voter;
@@ -136,6 +137,8 @@ async fn storm(sim: Sim) {
         disaster::strand_a_copy(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.15)) {
         copied_folders::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        drained::strike(&sim).await;
     }
 }
 
