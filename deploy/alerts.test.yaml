@@ -183,3 +183,16 @@ tests:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a has failed to add or remove a floating address, so clients may wait out their time-outs." }
       - { eval_time: 12m, alertname: ShoalFloatingIpFailing }
+
+  - name: only a certificate in its last week is named
+    interval: 1m
+    input_series:
+      - { series: 'shoal_certificate_expiry_timestamp_seconds{job="shoal",instance="a"}', values: 86460x2 }
+      - { series: 'shoal_certificate_expiry_timestamp_seconds{job="shoal",instance="b"}', values: 864000x2 }
+      - { series: 'shoal_certificate_expiry_timestamp_seconds{job="shoal",instance="c"}', values: 0x2 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: ShoalCertificateExpiring
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "The certificate of a expires in 1d 0h 0m 0s." }

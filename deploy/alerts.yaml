@@ -154,6 +154,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has failed to add or remove a floating address, so clients may wait out their time-outs."
 
+      - alert: ShoalCertificateExpiring
+        expr: (shoal_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
       - alert: ShoalControllerFlapping
         expr: max by (job) (changes(shoal_cluster_term[30m])) > 5
         for: 5m

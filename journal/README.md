@@ -73,7 +73,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
-- [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas cause no time-out.
+- [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
 - [parse-pool](parse-pool.md): a request that needs more than a moment to parse leaves the data thread.
 

@@ -1,6 +1,6 @@
 # librdkafka-rereads
 
-**Status:** no fix possible. **Kind:** B.
+**Status:** limit. **Kind:** B.
 
 **What is left:** Two races inside librdkafka (2.16.2) can give a consumer records again after a rebalance: its last record, or a partition from its start if the group had no committed offset when that member first got it. Nothing is lost. Commit a starting offset before the group's first member joins, which avoids the second. The case `librdkafka-rereads` is expected to fail.
 
@@ -20,7 +20,8 @@ symptom, and not one that was seen in that run.
 We ran these steps against librdkafka's own mock broker, with no Shoal at all, and with the client's main thread delayed by 0.3 ms at each lock. With 680 committed, it began at offset 0 in three runs of three. Without step 1 it began at
 680 in three of three. If the partition comes back within the 500 ms, no delay is needed, and that is what the case does.
 
-No broker can prevent it. Each answer is right, and the second question is, byte for byte, that of a consumer which has been told to seek to the beginning.
+**The client is at fault,** since it does this with no Shoal at all, and every answer that it gets is right. Nor can a broker guard against it. In one history the client asks for the earliest offset and fetches there by mistake. In another the
+application has told it to seek to the beginning. ListOffsets and Fetch name no group, so the broker gets the same bytes in both, and must serve the second.
 
 **The search on our side** found no way for OffsetFetch to answer -1, or for Fetch to answer OFFSET_OUT_OF_RANGE, wrongly. It did find [another answer](bug-deposed-leader-knows-no-epoch.md) that makes this client
 start over, which is fixed. The test now avoids both races, and fails on any reset of an offset ([replaced tests](replaced-tests.md#answers-to-clients)).

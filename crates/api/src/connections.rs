@@ -72,8 +72,6 @@ struct Connection {
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
-    /// Until then its writes are refused for its quota.
-    refused_until: Moment,
     gaps: Gaps,
     given_up: GivenUp,
     answered: u64,
@@ -112,7 +110,6 @@ impl Connections {
             is_misrouted: false,
             logged_in_as: None,
             limits: None,
-            refused_until: Moment::START,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
             answered: 0,
@@ -132,6 +129,7 @@ impl Connections {
 
     pub fn forget(&mut self, id: ConnectionId) {
         self.has_changed |= self.open.remove(&id).is_some();
+        self.throttles.release(id);
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
@@ -165,15 +163,9 @@ impl Connections {
         self.open.get(&id)?.limits.as_ref()?.get(key).cloned()
     }
 
-    /// What is owed under the quota that would hold for this write.
-    pub fn producer_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
+    /// For a request that is yet to be admitted.
+    pub fn look_up_quotas(&mut self, id: ConnectionId, request: &Request) {
         self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, request));
-        let throttle = self.throttle(id, QuotaKey::ProducerByteRate);
-        throttle.map_or(Duration::ZERO, |throttle| self.throttles.debt(now, &throttle))
-    }
-
-    pub fn refused_until(&mut self, id: ConnectionId) -> Option<&mut Moment> {
-        self.open.get_mut(&id).map(|connection| &mut connection.refused_until)
     }
 
     pub fn mute(&mut self, id: ConnectionId, until: Moment) {
@@ -258,6 +250,7 @@ impl Connections {
         if let Some(connection) = self.open.remove(&id) {
             tracing::debug!(client = %connection.origin.address, "closing a connection: {why}");
             self.has_changed = true;
+            self.throttles.release(id);
             self.outputs.push(Output::Close(id));
         }
     }

@@ -8,8 +8,8 @@ use shoal_records::RecordError;
 use shoal_replication::Refusal;
 use shoal_wire::{ErrorCode, StrBytes};
 
-pub const EVICTED_MESSAGE: &str = "This batch may or may not have been stored: the broker has too many \
-    producers to remember, and has evicted this one. See producer.state.max.bytes.";
+pub const EVICTED_MESSAGE: &str = "This batch may or may not have been stored: the broker no longer knows \
+    what this producer wrote. It was evicted (see producer.state.max.bytes), or its last records were deleted.";
 
 /// Why one part of a request failed.
 #[derive(Clone, Debug)]
@@ -24,8 +24,7 @@ impl Failure {
         Self { code, message: Some(message.into()) }
     }
 
-    /// Nothing was stored, and the client should try again. For a quota, THROTTLING_QUOTA_EXCEEDED would say
-    /// that better, but librdkafka gives up for good on a write that gets it. Every client retries this one.
+    /// Nothing was stored, and the client should try again. Every client retries this error.
     pub fn overloaded(message: &'static str) -> Self {
         Self::new(ErrorCode::RequestTimedOut, message)
     }

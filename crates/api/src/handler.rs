@@ -1,5 +1,7 @@
 //! What every API implements, and what it is given to work with.
 
+use std::time::Duration;
+
 use shoal_base::Now;
 use shoal_replication::Replicas;
 
@@ -18,9 +20,9 @@ pub(crate) trait Handler: Guarded + Send {
         api.connections.close(call.to, "this broker has not registered");
     }
 
-    /// Whether it is a write whose client waits for the answer.
-    fn is_awaited_write(&self) -> bool {
-        false
+    /// The time-out that it names, if it is a write whose client waits for the answer.
+    fn write_timeout(&self) -> Option<Duration> {
+        None
     }
 
     /// It is asked once, on the thread that parses. Whatever runs an errand requires an echo.

@@ -41,7 +41,7 @@ use shoal_wire::messages::ApiKey;
 use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
 use crate::groups::Inquiries;
 use crate::handler::Call;
 use crate::security::Logins;
@@ -191,10 +191,10 @@ impl Api {
     }
 
     /// For how long the connection's next request must be held back, before this is asked again. An operator's request
-    /// waits for an echo. A write that wants no answer waits for its quota, since it can be neither asked to pause nor refused.
+    /// waits for an echo. A write waits for its quota.
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
-        if request.pipelines() && !request.is_awaited_write() {
-            self.connections.producer_debt(now, connection, request)
+        if request.pipelines() {
+            ProduceQuota::delay(now, &mut self.connections, connection, request)
         } else if request.deletes_offsets() && request.may_be_given_up {
             LOOK_AGAIN_FOR_CLIENT
         } else if self.registered {

@@ -92,6 +92,10 @@ impl Request {
         self.decoded_memory
     }
 
+    pub(crate) fn frame_bytes(&self) -> usize {
+        self.memory - self.decoded_memory - OVERHEAD_BYTES
+    }
+
     /// Whether [`Self::parse_until`] is quick with this frame, apart from decompressing, which can be interrupted.
     /// Records are only checked and copied, while every few bytes of another request become a field.
     pub fn is_quick_to_parse(frame: &[u8]) -> bool {
@@ -123,7 +127,7 @@ impl Request {
     /// Whether it is a produce request that wants an answer. If its client has gone, that will send it again or
     /// has given it up, so it need not be carried out.
     pub fn is_awaited_write(&self) -> bool {
-        self.handler.is_awaited_write()
+        self.handler.write_timeout().is_some()
     }
 
     /// Whether it commits offsets. If its client has gone, that may have committed later ones since, so it must be dropped.

@@ -8,13 +8,15 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
+use crate::closings::Closings;
 use crate::memo::Memo;
 use crate::{Blocks, Disk, File};
 
@@ -25,6 +27,7 @@ pub struct FolderDisk {
     folder: fs::File,
     most_open: usize,
     open: Mutex<OpenFiles>,
+    closings: Arc<Closings>,
     path: PathBuf,
     memo: Option<Memo>,
 }
@@ -48,6 +51,7 @@ impl FolderDisk {
             folder: fs::File::open(&path)?,
             most_open: MOST_OPEN,
             open: Mutex::default(),
+            closings: Arc::default(),
             path,
             memo: None,
         })
@@ -85,7 +89,8 @@ impl FolderDisk {
 
         let flags = OFlags::RDWR | OFlags::CLOEXEC | if create { OFlags::CREATE } else { OFlags::empty() };
         let file = openat(&self.folder, name, flags, Mode::from_raw_mode(0o666))?.into();
-        let file = Arc::new(FolderFile { file, direct: OnceLock::new() });
+        let (direct, is_unsynced) = Default::default();
+        let file = Arc::new(FolderFile { file, direct, is_unsynced, closings: self.closings.clone() });
         let _evicted = self.open_files().keep(name, file.clone(), name_changes, self.most_open);
         Ok(file)
     }
@@ -109,9 +114,9 @@ impl OpenFiles {
         if name_changes != self.name_changes {
             return None;
         }
-        self.files.insert(name.to_owned(), (file, self.tick));
+        let opened_meanwhile = self.files.insert(name.to_owned(), (file, self.tick));
         if self.files.len() <= most {
-            return None;
+            return opened_meanwhile.map(|(file, _)| file);
         }
         let coldest = self.files.iter().min_by_key(|(_, (_, used))| *used)?.0.clone();
         self.files.remove(&coldest).map(|(file, _)| file)
@@ -193,6 +198,22 @@ struct FolderFile {
     file: fs::File,
     /// The same file opened for direct, synchronous writes, if its file system has them.
     direct: OnceLock<Option<fs::File>>,
+    is_unsynced: AtomicBool,
+    closings: Arc<Closings>,
+}
+
+impl Drop for FolderFile {
+    fn drop(&mut self) {
+        if *self.is_unsynced.get_mut()
+            && let Ok(found) = self.file.metadata()
+            && found.nlink() > 0
+        {
+            self.closings.write_back(found.ino(), || match self.write_back_all() {
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => self.file.sync_data(),
+                outcome => outcome,
+            });
+        }
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -213,6 +234,24 @@ enum Space {
 }
 
 impl FolderFile {
+    #[cfg(target_os = "linux")]
+    fn sync_file_range(&self, flags: libc::c_uint) -> io::Result<()> {
+        let flags = flags | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    /// Also the pages that were changed while they were on their way to the device.
+    fn write_back_all(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        return self.sync_file_range(libc::SYNC_FILE_RANGE_WAIT_BEFORE);
+        #[cfg(not(target_os = "linux"))]
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     #[cfg(target_os = "linux")]
     fn fallocate(&self, space: Space, range: Range<u64>) -> io::Result<()> {
         let mode = match space {
@@ -247,7 +286,9 @@ impl File for FolderFile {
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, position)
+        let outcome = self.file.write_all_at(bytes, position);
+        self.is_unsynced.store(true, Ordering::SeqCst);
+        outcome
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
@@ -255,7 +296,9 @@ impl File for FolderFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.is_unsynced.store(false, Ordering::SeqCst);
+        self.file.sync_data()?;
+        self.closings.check(|| Ok(self.file.metadata()?.ino()))
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
@@ -288,13 +331,10 @@ impl File for FolderFile {
 
     #[cfg(target_os = "linux")]
     fn write_back(&self) -> io::Result<()> {
-        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the descriptor is open, and the call touches no memory of ours.
-        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
-            return Ok(());
+        match self.sync_file_range(0) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+            outcome => outcome,
         }
-        let error = io::Error::last_os_error();
-        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 
     #[cfg(target_os = "linux")]

@@ -4,6 +4,7 @@
 //! blocking does no harm.
 
 mod blocks;
+mod closings;
 mod folder;
 mod memo;
 mod memory;

@@ -84,7 +84,7 @@ async fn greet(site: &Site, socket: TcpStream, from: IpAddr) {
     match &site.tls {
         None => converse(site, socket, from).await,
         Some(tls) => {
-            if let Ok(Ok(socket)) = timeout(TIME_TO_ASK, tls.acceptor().accept(socket)).await {
+            if let Ok(Ok(socket)) = timeout(TIME_TO_ASK, tls.served().acceptor.accept(socket)).await {
                 converse(site, socket, from).await;
             }
         }

@@ -3,6 +3,7 @@
 
 use std::fmt::{Display, Write};
 use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use shoal_view::{BrokerState, Modes, Sample, Shedding, Status, Throttling, Waits};
 
@@ -10,7 +11,7 @@ use crate::machine;
 use crate::sampler::Snapshot;
 
 #[rustfmt::skip]
-pub fn render(snapshot: &Snapshot, data_dir: &Path) -> String {
+pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<SystemTime>) -> String {
     let (sample, status) = (&snapshot.sample, snapshot.status());
     let mut page = Page::default();
     page.family("shoal_build_info", "gauge", "The version that this broker runs.");
@@ -30,6 +31,8 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path) -> String {
     page.counter("shoal_refused_batches_total", "Produced batches that got an error.", traffic.refused);
     page.histogram("shoal_write_wait_seconds", "From a produce request's arrival to its answer.", &traffic.waits);
 
+    let expiry = certificate_expires.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    page.gauge("shoal_certificate_expiry_timestamp_seconds", "When its certificate, or one of its chain, expires. 0 without TLS.", expiry.as_secs());
     if let Some(disk) = machine::disk(data_dir) {
         page.gauge("shoal_disk_size_bytes", "Of the file system that holds the data folder.", disk.size_bytes);
         page.gauge("shoal_disk_available_bytes", "Free on that file system.", disk.available_bytes);
@@ -135,7 +138,7 @@ fn throttling(page: &mut Page, throttling: &Throttling) {
     let [writes, fetches] = throttling.throttled;
     page.counter("shoal_throttled_writes_total", "Produce requests that left their client over its quota.", writes);
     page.counter("shoal_throttled_fetches_total", "Fetches that did.", fetches);
-    page.counter("shoal_over_quota_refusals_total", "Produce requests that were refused, since pauses were not enough.", throttling.refused);
+    page.counter("shoal_over_quota_holds_total", "Produce requests that were held back, since pauses were not enough.", throttling.held);
     let debt = throttling.debtors.first().map_or(0.0, |furthest| furthest.debt.as_secs_f64());
     page.gauge("shoal_quota_debt_seconds", "How long the client that is furthest over a quota must pause.", debt);
 }

@@ -93,7 +93,8 @@ impl Site {
                 None => say(StatusCode::OK, "ready"),
             },
             "/metrics" => {
-                let page = metrics::render(&snapshot, &self.data_dir);
+                let certificate_expires = self.tls.as_ref().map(|tls| tls.served().expires);
+                let page = metrics::render(&snapshot, &self.data_dir, certificate_expires);
                 respond(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", page)
             }
             _ => self.dashboard(&request, from, &snapshot).await,

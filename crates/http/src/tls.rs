@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use shoal_tls::rustls::ClientConfig;
 use shoal_tls::{Callers, Error, Identity};
@@ -16,10 +16,16 @@ const READ_AGAIN: Duration = Duration::from_secs(1);
 pub struct Tls {
     certificate: PathBuf,
     key: PathBuf,
-    current: RefCell<(TlsAcceptor, Instant)>,
+    current: RefCell<(Served, Instant)>,
     /// The file of those whom we believe, unless they are the system's.
     authorities: Option<PathBuf>,
     trust: RefCell<Trust>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Served {
+    pub acceptor: TlsAcceptor,
+    pub expires: SystemTime,
 }
 
 struct Trust {
@@ -35,7 +41,7 @@ impl Tls {
     /// `authorities` signed the other brokers' certificates. Without them the system's are trusted, or
     /// where it has none, those in our own chain.
     pub fn read(certificate: PathBuf, key: PathBuf, authorities: Option<PathBuf>) -> Result<Self, Error> {
-        let current = RefCell::new((acceptor(&certificate, &key)?, Instant::now()));
+        let current = RefCell::new((Served::read(&certificate, &key)?, Instant::now()));
         let authorities =
             authorities.or_else(|| shoal_tls::for_client(None, None).is_err().then(|| certificate.clone()));
         let text = authorities.as_ref().and_then(|file| fs::read(file).ok());
@@ -44,10 +50,11 @@ impl Tls {
         Ok(Self { certificate, key, current, authorities, trust })
     }
 
-    pub(crate) fn acceptor(&self) -> TlsAcceptor {
+    pub(crate) fn served(&self) -> Served {
         let mut current = self.current.borrow_mut();
         if current.1.elapsed() >= READ_AGAIN {
-            *current = (acceptor(&self.certificate, &self.key).unwrap_or(current.0.clone()), Instant::now());
+            *current =
+                (Served::read(&self.certificate, &self.key).unwrap_or(current.0.clone()), Instant::now());
         }
         current.0.clone()
     }
@@ -68,6 +75,10 @@ impl Tls {
     }
 }
 
-fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
-    Ok(Arc::new(shoal_tls::for_client_port(&Identity::read(certificate, key)?, Callers::Anyone)).into())
+impl Served {
+    fn read(certificate: &Path, key: &Path) -> Result<Self, Error> {
+        let identity = Identity::read(certificate, key)?;
+        let acceptor = Arc::new(shoal_tls::for_client_port(&identity, Callers::Anyone)).into();
+        Ok(Self { acceptor, expires: identity.expires })
+    }
 }

@@ -56,9 +56,9 @@ impl DeletedNames {
         self.held.iter().map(|(name, hold)| (name.as_str(), hold.as_ref()))
     }
 
-    /// Whether one of the last thousand topics to be deleted had this name.
-    pub fn was_used(&self, name: &str) -> bool {
-        self.recent.iter().any(|used| used == name)
+    /// Whether a deleted topic may have had this name. Once names have been forgotten, any may have been used.
+    pub fn may_have_been_used(&self, name: &str) -> bool {
+        self.recent.len() >= NAMES_KEPT || self.recent.iter().any(|used| used == name)
     }
 
     pub(crate) fn remember(&mut self, name: &str) {

@@ -122,6 +122,10 @@ impl Log {
             self.base = Position { term: dropped.term, index: self.base.index + 1 };
         }
     }
+
+    fn lack_of(&self, index: u64) -> StorageError {
+        if index > self.end().index { StorageError::Unavailable } else { StorageError::Compacted }
+    }
 }
 
 impl raft::Storage for Log {
@@ -137,14 +141,14 @@ impl raft::Storage for Log {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let entries = (low..high).map(|index| Some(self.entry(index)?.to_raft(index)));
-        let mut entries = entries.collect::<Option<Vec<_>>>().ok_or(StorageError::Compacted)?;
+        let entry = |index| self.entry(index).map(|it| it.to_raft(index)).ok_or_else(|| self.lack_of(index));
+        let mut entries = (low..high).map(entry).collect::<Result<Vec<_>, _>>()?;
         raft::util::limit_size(&mut entries, max_size.into());
         Ok(entries)
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(self.position(index).ok_or(StorageError::Compacted)?.term)
+        Ok(self.position(index).ok_or_else(|| self.lack_of(index))?.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {

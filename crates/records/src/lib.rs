@@ -4,6 +4,7 @@
 mod allowance;
 mod build;
 mod codec;
+mod compare;
 mod lz4;
 mod read;
 mod validate;
@@ -12,6 +13,7 @@ mod varint;
 pub use allowance::Allowance;
 pub use build::{BatchBuilder, retain};
 pub use codec::Codec;
+pub use compare::{has_same_bytes, has_same_records};
 pub use read::{MAX_INFLATED_BYTES, Record, Records};
 pub use validate::{Validated, validate};
 

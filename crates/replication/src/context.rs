@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
@@ -27,6 +27,8 @@ pub struct Context {
     pub is_reverted: bool,
     /// The disk is so far behind that writes are refused.
     pub overwhelmed: bool,
+    /// Pays for comparing retries with their originals.
+    pub comparisons: TokenBucket<1000>,
     pub copying: Copying,
     /// The free bytes that no arriving replica may take.
     pub room_for_writes: u64,

@@ -74,6 +74,7 @@ impl Replicas {
             disk_full: false,
             is_reverted: false,
             overwhelmed: false,
+            comparisons: Default::default(),
             copying: Copying::All,
             room_for_writes: 0,
             notices: VecDeque::new(),
@@ -304,6 +305,9 @@ impl Replicas {
                     id
                 }
             };
+            if let Some(Role::Leader(leader)) = self.roles.get_mut(&id) {
+                leader.reexamine(&mut self.cx);
+            }
             self.cx.links.peers().for_each(|peer| peer.handle_loaded(id));
             self.cx.notices.push_back(Notice::Readable(id));
         }

@@ -77,12 +77,7 @@ impl Replicas {
         batch: &NewBatch,
     ) -> Result<(&mut Leader, &mut Context), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        if cx.disk_full || cx.overwhelmed || !cx.store.can_store(batch.len()) {
-            return Err(Refusal::DiskTrouble);
-        }
-        if cx.controller.is_none() && cx.image.settings().writes_need_controller {
-            return Err(Refusal::TooFewReplicas);
-        }
+        cx.may_take(batch)?;
         Ok((leader, cx))
     }
 
@@ -201,6 +196,18 @@ impl Replicas {
             Some(Role::Leader(leader)) if !self.cut_off => Ok((leader, &mut self.cx)),
             _ => Err(why_not_leading(&self.cx.image, id)),
         }
+    }
+}
+
+impl Context {
+    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
+        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
+            return Err(Refusal::DiskTrouble);
+        }
+        if self.controller.is_none() && self.image.settings().writes_need_controller {
+            return Err(Refusal::TooFewReplicas);
+        }
+        Ok(())
     }
 }
 

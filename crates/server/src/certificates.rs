@@ -1,11 +1,11 @@
 //! This broker's certificate, and those whom it believes. New connections use whatever the files last
-//! held that made sense, so a renewal needs no restart and a half-written one does no harm.
+//! held that made sense, so a renewal needs no restart and a half-written or expired one does no harm.
 
 use std::fs;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use shoal_tls::rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use shoal_tls::{Authorities, Callers, Identity};
@@ -35,28 +35,38 @@ struct Settings {
     client_port: Arc<ServerConfig>,
     peer_port: Arc<ServerConfig>,
     dialling: Arc<ClientConfig>,
+    expires: SystemTime,
 }
 
 impl Certificates {
     /// With `sasl`, a client may give a password instead of a certificate.
     pub fn watch(files: TlsFiles, sasl: bool) -> Result<Self, Error> {
-        let mut seen = files.fingerprint();
+        let mut loaded = files.fingerprint();
         let current = Arc::new(RwLock::new(files.read(sasl)?));
         let (shared, demanded_of_peers) = (Arc::downgrade(&current), files.peer_authorities.is_some());
         // A thread of its own, since the files may be on a disk that hangs.
         let watch = move || {
+            let mut complaint = None;
             while let Some(current) = shared.upgrade() {
                 std::thread::sleep(LOOK_EVERY);
                 let latest = files.fingerprint();
-                if std::mem::replace(&mut seen, latest) == latest {
+                let expires = current.read().expect("a panic ends the process").expires;
+                // Files that were refused are tried again, since time alone can make a certificate valid.
+                if latest == loaded && SystemTime::now() <= expires {
+                    complaint = None;
                     continue;
                 }
-                match files.read(sasl) {
+                match files.read(sasl).map_err(|why| why.to_string()) {
                     Ok(settings) => {
                         *current.write().expect("a panic ends the process") = settings;
+                        (loaded, complaint) = (latest, None);
                         tracing::info!("reloaded the certificates");
                     }
-                    Err(why) => tracing::warn!("keeping the old certificates: {why}"),
+                    Err(why) if complaint.as_ref() == Some(&why) => {}
+                    Err(why) => {
+                        tracing::warn!("keeping the old certificates: {why}");
+                        complaint = Some(why);
+                    }
                 }
             }
         };
@@ -98,7 +108,12 @@ impl TlsFiles {
         };
         let client_port = shoal_tls::for_client_port(&identity, callers).into();
         let (dialling, peer_port) = shoal_tls::for_peers(&identity, of_peers.as_ref());
-        Ok(Settings { client_port, peer_port: peer_port.into(), dialling: dialling.into() })
+        Ok(Settings {
+            client_port,
+            peer_port: peer_port.into(),
+            dialling: dialling.into(),
+            expires: identity.expires,
+        })
     }
 
     /// Of the contents, since a swapped link or a restored file need not change any time.

@@ -159,7 +159,7 @@ impl Lobby {
 
     fn admit(&mut self, mut caller: Caller) -> io::Result<()> {
         self.last_id += 1;
-        caller.stream.tune(PATIENCE)?;
+        caller.stream.tune()?;
         caller.stream.register(self.reactor.registry(), Source::Handshake.token(self.last_id))?;
         caller.stream.start_tls(self.certificates.accept_client());
         self.strangers.insert(self.last_id, caller.from.ip());

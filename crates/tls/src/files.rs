@@ -2,12 +2,16 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 use rustls::{InconsistentKeys, RootCertStore};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::time::Time;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -19,18 +23,29 @@ pub enum Error {
     NoKey(PathBuf),
     #[error("{key} is not the key of the first certificate in {chain}")]
     WrongKey { chain: PathBuf, key: PathBuf },
+    #[error("{0} holds a certificate that expired at {1}; renew it, or check this machine's clock")]
+    Expired(PathBuf, Time),
+    #[error("{0} holds a certificate that is not valid until {1}; wait, or check this machine's clock")]
+    NotYetValid(PathBuf, Time),
     #[error("this system trusts no certificate authority; give --tls-ca")]
     NoSystemAuthorities,
 }
 
-/// A chain of certificates, and the key of the first.
-pub struct Identity(pub(crate) CertifiedKey);
+/// A chain of certificates that were all valid when it was read, and the key of the first.
+pub struct Identity {
+    pub(crate) certified: CertifiedKey,
+    /// When the first of them to expire does.
+    pub expires: SystemTime,
+}
 
 impl Identity {
     pub fn read(chain: &Path, key: &Path) -> Result<Self, Error> {
         let certificates = certificates(chain)?;
+        let expiries: Result<Vec<_>, _> = certificates.iter().map(|it| valid_until(it, chain)).collect();
+        let expires = expiries?.into_iter().min().expect("a chain has a certificate");
         let private = PrivateKeyDer::from_pem_slice(&read(key)?).map_err(|_| Error::NoKey(key.into()))?;
-        CertifiedKey::from_der(certificates, private, &crate::provider()).map(Self).map_err(|why| match why {
+        let certified = CertifiedKey::from_der(certificates, private, &crate::provider());
+        certified.map(|certified| Self { certified, expires }).map_err(|why| match why {
             rustls::Error::InconsistentKeys(InconsistentKeys::KeyMismatch) => {
                 Error::WrongKey { chain: chain.into(), key: key.into() }
             }
@@ -57,6 +72,18 @@ impl Authorities {
         roots.add_parsable_certificates(certificates);
         (!roots.is_empty()).then(|| Self(roots.into()))
     }
+}
+
+/// Fails unless it is valid now.
+fn valid_until(certificate: &CertificateDer, path: &Path) -> Result<SystemTime, Error> {
+    let certificate = Certificate::from_der(certificate).map_err(|_| Error::NoCertificate(path.into()))?;
+    let validity = certificate.tbs_certificate().validity();
+    let (from, until, now) = (validity.not_before, validity.not_after, SystemTime::now());
+    if now < UNIX_EPOCH + from.to_unix_duration() {
+        return Err(Error::NotYetValid(path.into(), from));
+    }
+    let expires = UNIX_EPOCH + until.to_unix_duration();
+    if now > expires { Err(Error::Expired(path.into(), until)) } else { Ok(expires) }
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {

@@ -108,6 +108,6 @@ fn provider() -> Arc<CryptoProvider> {
 
 impl Identity {
     fn presenter(&self) -> Arc<SingleCertAndKey> {
-        Arc::new(self.0.clone().into())
+        Arc::new(self.certified.clone().into())
     }
 }

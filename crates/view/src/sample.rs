@@ -81,8 +81,8 @@ impl fmt::Display for Busiest {
 pub struct Throttling {
     /// Requests that left their client over its quota, in the order of [`QuotaKey::ALL`].
     pub throttled: [u64; 2],
-    /// Produce requests that were refused, because pauses were not enough.
-    pub refused: u64,
+    /// Produce requests that were held back, because pauses were not enough.
+    pub held: u64,
     /// The few that are furthest over.
     pub debtors: Vec<Debt>,
 }

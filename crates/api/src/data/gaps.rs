@@ -4,13 +4,16 @@
 //! Told that this is out of order, librdkafka takes a new epoch and renumbers all that is unacknowledged, in every
 //! partition, so whatever was stored but not yet confirmed is stored twice. Told to retry, it fills the gap.
 //!
-//! A producer that has outlived its topic cannot fill its gap, since its earlier batches went to the topic that had the
-//! name before. It may begin where it is, as in Kafka, once it has shown that it has nothing earlier to send.
+//! A producer that the log does not know cannot fill its gap if its earlier batches went to a deleted topic of the same
+//! name, or were refused for good. It may begin where it is, as in Kafka, once it has shown that it has nothing earlier to
+//! send. A client retries from the earliest batch that it still owes, so it shows that by sending a refused batch again
+//! with no earlier one in between. How soon it does so is of no account.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, Sequence};
+use shoal_metadata::Topic;
 use shoal_replication::{Refusal, Replicas};
 
 use crate::failure::Failure;
@@ -19,18 +22,20 @@ use crate::failure::Failure;
 pub const GAP_MESSAGE: &str = "An earlier batch is missing. Send that again first.";
 /// A producer that retries for this long has no batch to fill the gap with.
 const LASTING: Duration = Duration::from_secs(10);
-/// The same, of one that may have outlived its topic, and can have left no batch with an earlier leader.
-const LASTING_AT_A_FIRST_LEADER: Duration = Duration::from_secs(2);
-/// If it can have, it waits 30 s for that leader's answer before it sends the batch again.
-const LASTING_AT_A_LATER_LEADER: Duration = Duration::from_secs(40);
 /// Longer than clients wait between retries.
 const FORGIVEN: Duration = Duration::from_secs(3);
 /// Further gaps stay young until one of these has ended.
-const MOST_TIMED: usize = 256;
+const MOST_TIMED: usize = 1024;
 
-/// One connection's open gaps, by partition and producer.
+/// One connection's.
 #[derive(Default)]
-pub(crate) struct Gaps(BTreeMap<(PartitionId, i64), Gap>);
+pub(crate) struct Gaps {
+    /// By partition and producer.
+    open: BTreeMap<(PartitionId, i64), Gap>,
+    next_sweep: Moment,
+    /// The last producer that had a batch refused for good. A client has one at a time.
+    has_lost_a_batch: Option<i64>,
+}
 
 struct Gap {
     first_refused: Moment,
@@ -41,16 +46,22 @@ struct Gap {
 
 impl Gaps {
     pub fn refuse(&mut self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> Failure {
-        self.0.retain(|_, gap| now - gap.last_refused < FORGIVEN);
-        let key = (id, batch.producer);
-        if self.0.len() < MOST_TIMED || self.0.contains_key(&key) {
+        let (key, is_forgiven) = ((id, batch.producer), |gap: &Gap| now - gap.last_refused >= FORGIVEN);
+        if self.open.len() == MOST_TIMED && self.next_sweep <= now {
+            self.open.retain(|_, gap| !is_forgiven(gap));
+            self.next_sweep = now + FORGIVEN;
+        }
+        if self.open.len() < MOST_TIMED || self.open.contains_key(&key) {
             let new = || Gap { first_refused: now, last_refused: now, earliest: batch };
-            let gap = self.0.entry(key).or_insert_with(new);
+            let gap = self.open.entry(key).or_insert_with(new);
             if batch.epoch != gap.earliest.epoch || batch.first < gap.earliest.first {
                 *gap = new();
             }
+            if is_forgiven(gap) {
+                gap.first_refused = now;
+            }
             gap.last_refused = now;
-            if now - gap.first_refused >= LASTING && patience_with_survivor(replicas, id, batch).is_none() {
+            if now - gap.first_refused >= LASTING && !self.cannot_fill(replicas, id, batch) {
                 return Refusal::OutOfOrderSequence.into();
             }
         }
@@ -59,28 +70,32 @@ impl Gaps {
 
     /// The producer has got a batch in, so any gap that follows is a new one.
     pub fn close(&mut self, id: PartitionId, batch: Sequence) {
-        self.0.remove(&(id, batch.producer));
+        self.open.remove(&(id, batch.producer));
+    }
+
+    /// The topic will never take this batch. Some clients then go on with the next sequence.
+    pub fn note_unfit(&mut self, id: PartitionId, batch: Sequence) {
+        self.close(id, batch);
+        self.has_lost_a_batch = Some(batch.producer);
     }
 
     /// Whether the batch is to be its producer's first in this log, whatever its sequence.
-    pub fn lets_begin(&mut self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    pub fn lets_begin(&mut self, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+        let Some(&Gap { earliest, .. }) = self.open.get(&(id, batch.producer)) else { return false };
         // It has an earlier batch to send, even if that is now refused for some other reason.
-        if self.0.get(&(id, batch.producer)).is_some_and(|gap| batch.first < gap.earliest.first) {
+        if batch.first < earliest.first {
             self.close(id, batch);
         }
-        self.0.get(&(id, batch.producer)).is_some_and(|gap| {
-            (gap.earliest.epoch, gap.earliest.first) == (batch.epoch, batch.first)
-                && now - gap.last_refused < FORGIVEN
-                && patience_with_survivor(replicas, id, batch).is_some_and(|it| now - gap.first_refused >= it)
-        })
+        (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
+            && self.cannot_fill(replicas, id, batch)
     }
-}
 
-/// `None` unless the producer's earlier batches may have gone to a deleted topic of the same name.
-fn patience_with_survivor(replicas: &Replicas, id: PartitionId, batch: Sequence) -> Option<Duration> {
-    let (image, leading) = (replicas.image(), replicas.leading(id).ok()?);
-    let may_have_survived = !leading.log.knows_producer(batch.producer)
-        && image.deleted_names().was_used(&image.topic(id.topic)?.name);
-    let patience = if leading.epoch.0 == 0 { LASTING_AT_A_FIRST_LEADER } else { LASTING_AT_A_LATER_LEADER };
-    may_have_survived.then_some(patience)
+    /// Whether the log does not know the producer, and there is a reason why it might never.
+    fn cannot_fill(&self, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+        let image = replicas.image();
+        let has_a_namesake = |topic: &Topic| image.deleted_names().may_have_been_used(&topic.name);
+        replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
+            && (self.has_lost_a_batch == Some(batch.producer)
+                || image.topic(id.topic).is_some_and(has_a_namesake))
+    }
 }

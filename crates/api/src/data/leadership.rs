@@ -13,16 +13,14 @@ use crate::failure::code_of;
 
 /// The partition, if we lead it in the epoch that the client believes in. A negative `epoch` is no belief.
 pub(super) fn leading_in(replicas: &Replicas, id: PartitionId, epoch: i32) -> Result<Leading<'_>, ErrorCode> {
-    match replicas.leading(id) {
-        Ok(leading) => match epoch.cmp(&leading.epoch.0) {
-            Ordering::Less if epoch >= 0 => Err(ErrorCode::FencedLeaderEpoch),
-            Ordering::Greater => Err(ErrorCode::UnknownLeaderEpoch),
-            _ => Ok(leading),
-        },
-        Err(_) if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 < epoch) => {
-            Err(ErrorCode::UnknownLeaderEpoch)
-        }
-        Err(refusal) => Err(code_of(refusal)),
+    let leading = replicas.leading(id);
+    let of_image = || replicas.image().partition(id).map(|partition| partition.epoch);
+    let known = leading.as_ref().ok().map(|leading| leading.epoch).or_else(of_image);
+    match known.map(|known| epoch.cmp(&known.0)) {
+        // As in Kafka, a broker without a copy only says that it does not lead.
+        Some(Ordering::Less) if epoch >= 0 && replicas.log(id).is_some() => Err(ErrorCode::FencedLeaderEpoch),
+        Some(Ordering::Greater) => Err(ErrorCode::UnknownLeaderEpoch),
+        _ => leading.map_err(code_of),
     }
 }
 

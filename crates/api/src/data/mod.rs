@@ -21,3 +21,4 @@ pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
+pub(crate) use throttling::ProduceQuota;

@@ -129,12 +129,7 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas.image().settings());
-        let timeout = self.is_awaited_write().then_some(self.timeout);
-        let quota = ProduceQuota::find(&api.connections, to.connection, timeout);
-        if let Some(refusal) = quota.as_ref().and_then(|quota| quota.refusal(now.at, &mut api.connections)) {
-            let sound = self.entries.iter_mut().filter(|entry| matches!(entry.stage, Stage::Checked(_)));
-            sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
-        }
+        let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
@@ -162,8 +157,8 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn is_awaited_write(&self) -> bool {
-        self.acks != 0
+    fn write_timeout(&self) -> Option<Duration> {
+        (self.acks != 0).then_some(self.timeout)
     }
 }
 
@@ -188,25 +183,29 @@ impl Entry {
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
-        if batch.len() > topic.config.max_batch_bytes {
-            return Err(ErrorCode::MessageTooLarge.into());
+        (self.id, self.sequence) = (Some(id), batch.header().sequence());
+        let fitness = if batch.len() > topic.config.max_batch_bytes {
+            Err(ErrorCode::MessageTooLarge.into())
+        } else if topic.config.retention.compact && !all_keyed {
+            Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."))
+        } else {
+            timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)
+        };
+        if let (Err(Failure { code, .. }), Some(sequence)) = (&fitness, self.sequence)
+            && !code.is_retriable()
+        {
+            connections.gaps(to.connection).into_iter().for_each(|gaps| gaps.note_unfit(id, sequence));
         }
-        self.id = Some(id);
-        if topic.config.retention.compact && !all_keyed {
-            return Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."));
-        }
-        timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)?;
+        fitness?;
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
         self.stage = Stage::Appended { broker_time, records, bytes, first_record };
-        self.sequence = batch.header().sequence();
         if let Some(sequence) = self.sequence {
             if !to.rights.is_unbound()
                 && !connections.producer_owner(to.connection).may_use(sequence.producer)
             {
                 return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
             }
-            if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(now.at, replicas, id, sequence))
-            {
+            if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
                 return Ok(replicas.append_first(now, id, batch, waiter)?);
             }
             let given_up = connections.given_up(to.connection);
@@ -252,7 +251,7 @@ impl Api {
         let Stage::Appended { broker_time, records, bytes, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
-        // A refusal for the quota leaves a gap, and what comes behind it must not be paid for twice.
+        // What comes behind a gap is sent again, and must not be paid for twice.
         if let (Some(quota), Err(Refusal::OutOfOrderSequence)) = (quota, &outcome) {
             quota.refund(&mut self.connections, bytes as usize);
         }

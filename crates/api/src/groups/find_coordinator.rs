@@ -13,6 +13,7 @@ use crate::handler::{Call, Handler};
 use crate::security::Rights;
 
 const GROUP: i8 = 0;
+const TRANSACTION: i8 = 1;
 const NOBODY: BrokerId = BrokerId(-1);
 
 impl Handler for FindCoordinatorRequest {
@@ -20,7 +21,10 @@ impl Handler for FindCoordinatorRequest {
         let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
         let kind = self.key_type;
         let mut answer = |key: StrBytes| {
-            let found = find(replicas, &to.rights, kind, &key);
+            let found = match kind {
+                GROUP => find(replicas, &to.rights, &key),
+                _ => Err(unsupported(kind, to.header.version)),
+            };
             if found.code() == ErrorCode::CoordinatorNotAvailable.code()
                 && replicas.image().topic_named(TOPIC).is_none()
             {
@@ -40,12 +44,17 @@ impl Handler for FindCoordinatorRequest {
     }
 }
 
-fn find<'a>(replicas: &'a Replicas, rights: &Rights, kind: i8, group: &str) -> Result<&'a Broker, Failure> {
-    if kind != GROUP {
-        // Not an error that clients retry, or they would wait for ever.
-        let why = "Shoal has no transactions or share groups: set no transactional.id.";
-        return Err(Failure::new(ErrorCode::UnsupportedVersion, why));
-    }
+/// Not an error that clients retry, or they would wait for ever.
+fn unsupported(kind: i8, version: i16) -> Failure {
+    let code = match (kind, version) {
+        // Librdkafka, which asks in these versions, retries all but this. Java would drop the message that comes with it.
+        (TRANSACTION, ..=2) => ErrorCode::TransactionalIdAuthorizationFailed,
+        _ => ErrorCode::UnsupportedVersion,
+    };
+    Failure::new(code, "Shoal has no transactions or share groups: set no transactional.id.")
+}
+
+fn find<'a>(replicas: &'a Replicas, rights: &Rights, group: &str) -> Result<&'a Broker, Failure> {
     let image = replicas.image();
     rights.on_group(image, Operation::Describe, group)?;
     let leader = home_of(image, group).and_then(|home| image.broker(replicas.leader_of(home)?.0));

@@ -2,6 +2,7 @@
 
 mod alter;
 mod describe;
+mod line;
 mod throttles;
 
 pub(crate) use alter::outcome_for;

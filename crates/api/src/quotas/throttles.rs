@@ -6,9 +6,13 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, TokenBucket};
+use rustc_hash::FxHashMap;
+use shoal_base::{Moment, TokenBucket, mark};
 use shoal_metadata::{EntityName, QuotaKey, Quotas};
 use shoal_view::{Debt, Throttling};
+
+use super::line::{Claim, Line};
+use crate::ConnectionId;
 
 /// A client that has been quiet may take a second of its quota at once.
 type Bucket = TokenBucket<1000>;
@@ -65,6 +69,10 @@ pub(crate) struct Throttles {
     buckets: BTreeMap<Arc<Sharers>, Bucket>,
     /// When there are this many buckets, the full ones are forgotten.
     sweep_at: usize,
+    /// None is empty.
+    lines: BTreeMap<Arc<Sharers>, Line>,
+    /// The line in which each connection's next write stands, and its ticket.
+    places: FxHashMap<ConnectionId, (Arc<Sharers>, u64)>,
     pub counts: Throttling,
 }
 
@@ -74,6 +82,10 @@ impl Throttles {
             self.quotas = quotas.clone();
             self.version += 1;
         }
+    }
+
+    pub fn are_none(&self) -> bool {
+        self.quotas.is_empty()
     }
 
     /// Brings a connection's limits up to date. Without quotas there are none, and this costs one branch.
@@ -101,6 +113,43 @@ impl Throttles {
     /// How long its clients must take nothing more to be within their quota.
     pub fn debt(&self, now: Moment, Throttle(sharers): &Throttle) -> Duration {
         self.buckets.get(sharers).map_or(Duration::ZERO, |bucket| bucket.debt(now))
+    }
+
+    /// How long the connection's next write must be held back before this is asked again. It may go in when it is
+    /// its turn and no more than `credit` is owed.
+    pub fn hold(
+        &mut self,
+        now: Moment,
+        Throttle(sharers): &Throttle,
+        connection: ConnectionId,
+        bytes: usize,
+        credit: Duration,
+    ) -> Duration {
+        if self.places.get(&connection).is_some_and(|(of, _)| of != sharers) {
+            self.release(connection);
+        }
+        let bucket = self.buckets.get(sharers).copied().unwrap_or_default();
+        if bucket.debt(now) <= credit && !self.lines.contains_key(sharers) {
+            return Duration::ZERO;
+        }
+        let (_, ticket) = self.places.entry(connection).or_insert_with(|| {
+            mark!("api: a write far over its quota is held back");
+            self.counts.held += 1;
+            (sharers.clone(), self.counts.held)
+        });
+        let claim = Claim { price: sharers.price(bytes), credit };
+        let line = self.lines.entry(sharers.clone()).or_default();
+        line.wait(now, *ticket, claim, bucket.debt(now), bucket.tokens(now))
+    }
+
+    /// The connection's write has gone in, or never will.
+    pub fn release(&mut self, connection: ConnectionId) {
+        let Some((sharers, ticket)) = self.places.remove(&connection) else { return };
+        let line = self.lines.get_mut(&sharers).expect("a place is in a line");
+        line.leave(ticket);
+        if line.is_empty() {
+            self.lines.remove(&sharers);
+        }
     }
 
     /// Returns the debt after these bytes.

@@ -371,6 +371,33 @@ fn an_old_epoch_is_fenced_and_a_new_one_is_waited_for() {
 }
 
 #[test]
+fn a_follower_fences_an_old_epoch_and_an_unknown_one_is_not_waited_for_long() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0, 1);
+    let errors =
+        [ErrorCode::FencedLeaderEpoch, ErrorCode::NotLeaderOrFollower, ErrorCode::UnknownLeaderEpoch];
+    for (epoch, error) in (0..).zip(errors) {
+        let (client, mut request) = (cluster.connect(0), fetch(&[(0, 0)]).with_max_wait_ms(5000));
+        request.topics[0].partitions[0].current_leader_epoch = epoch;
+        cluster.send(client, 17, &request);
+        cluster.wait(100);
+        assert_eq!(cluster.receive::<FetchRequest>(client, 17).as_ref().map(fetched), failed(error));
+    }
+}
+
+#[test]
+fn a_leader_that_is_not_confirmed_tells_no_end_to_a_consumer_that_is_beyond_it() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 17, &fetch(&[(0, 5)]).with_max_wait_ms(0));
+    cluster.wait(1000);
+    let response = cluster.receive::<FetchRequest>(client, 17).unwrap();
+    let answer = &response.responses[0].partitions[0];
+    assert_eq!((answer.error_code, answer.high_watermark), (0, -1));
+}
+
+#[test]
 fn a_topic_made_again_is_found_by_name_but_not_by_its_old_id() {
     let mut cluster = Cluster::new(1);
     let mut consumers = [12, 13].map(|version| Consumer::open(&mut cluster, version, 1));

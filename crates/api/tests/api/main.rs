@@ -14,6 +14,7 @@ mod nudge;
 mod offsets;
 mod produce;
 mod requests;
+mod retries;
 mod rights;
 mod samples;
 mod versions;

@@ -127,18 +127,39 @@ fn gaps_that_are_filled_do_not_add_up_to_one_that_has_lasted() {
 
 #[test]
 fn a_producer_that_has_outlived_its_topic_goes_on_in_the_next_from_its_earliest_batch() {
+    for back_off_ms in [0, 1000, 60_000] {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        assert_eq!([0, 1].map(|number| write_numbered(&mut cluster, client, number)), [(0, 0), (0, 1)]);
+        cluster.commit([Record::TopicDeleted(partition(0).topic)]);
+        assert_eq!(write_numbered(&mut cluster, client, 2).0, ErrorCode::UnknownTopicOrPartition.code());
+        cluster.create(TOPIC, uuid::Uuid::from_u128(78), 1);
+        let gap = (ErrorCode::RequestTimedOut.code(), -1);
+        assert_eq!(write_numbered(&mut cluster, client, 3), gap);
+        cluster.wait(back_off_ms);
+        assert_eq!([2, 3].map(|number| write_numbered(&mut cluster, client, number)), [gap, gap]);
+        cluster.wait(back_off_ms);
+        let outcomes = [3, 2, 3, 5].map(|number| write_numbered(&mut cluster, client, number));
+        assert_eq!(outcomes, [gap, (0, 0), (0, 1), gap]);
+        assert_ne!(write_numbered(&mut cluster, client, 1).0, 0, "nothing is stored behind a later batch");
+    }
+}
+
+#[test]
+fn a_producer_goes_on_after_its_first_batch_was_refused_for_good() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
-    assert_eq!([0, 1].map(|number| write_numbered(&mut cluster, client, number)), [(0, 0), (0, 1)]);
-    cluster.commit([Record::TopicDeleted(partition(0).topic)]);
-    cluster.create(TOPIC, uuid::Uuid::from_u128(78), 1);
+    let large =
+        batch(&[1], 2 << 20, Codec::None, Some(Sequence { producer: 1, epoch: 0, first: 0, last: 0 }));
+    assert_eq!(
+        outcomes(&cluster.call(client, 9, &produce(&[(0, &large)])))[0].0,
+        ErrorCode::MessageTooLarge.code()
+    );
     let gap = (ErrorCode::RequestTimedOut.code(), -1);
-    for _ in 0..2 {
-        assert_eq!([2, 3].map(|number| write_numbered(&mut cluster, client, number)), [gap, gap]);
-        cluster.wait(1000);
-    }
-    let outcomes = [3, 2, 3, 5].map(|number| write_numbered(&mut cluster, client, number));
-    assert_eq!(outcomes, [gap, (0, 0), (0, 1), gap]);
+    assert_eq!(
+        [1, 2, 1, 2].map(|number| write_numbered(&mut cluster, client, number)),
+        [gap, gap, (0, 0), (0, 1)]
+    );
 }
 
 #[test]
@@ -236,14 +257,13 @@ fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
 
 /// `journal/bug-new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
 #[test]
-#[should_panic(expected = "a batch that was renumbered is stored twice")]
-fn a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once() {
+fn the_same_records_in_a_new_epoch_are_a_new_write() {
     let mut cluster = Cluster::new(1);
     let offsets = [0, 1].map(|epoch| {
         let sequence = Sequence { producer: 1, epoch, first: 0, last: 0 };
         cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence))).base_offset
     });
-    assert!(offsets != [0, 1], "a batch that was renumbered is stored twice");
+    assert_eq!(offsets, [0, 1]);
 }
 
 fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {

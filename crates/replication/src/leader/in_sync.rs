@@ -68,6 +68,7 @@ impl Leader {
             || self.drought.is_on()
             || log.committed() < log.end()
             || !self.waiting.is_empty()
+            || !self.doubted.is_empty()
             || self.confirmations.oldest_wait(cx).is_some()
             || self.renewals.asked.is_some()
             || !awaits_only_the_controller
@@ -234,6 +235,7 @@ impl Leader {
     }
 
     fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
+        self.give_up_doubted(cx, GIVE_UP);
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.waiting.iter().map(|write| cx.now.at - write.since).max();

@@ -12,6 +12,7 @@ mod in_sync;
 mod lease;
 mod overhang;
 mod progress;
+mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
@@ -28,6 +29,7 @@ use self::drought::Drought;
 use self::lease::Renewals;
 pub use self::lease::{Arrival, Lease};
 use self::progress::{Durability, Feed, Progress};
+use self::retries::Doubted;
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
@@ -54,6 +56,7 @@ pub struct Leader {
     pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
+    doubted: Vec<Doubted>,
     confirmations: Confirmations,
     renewals: Renewals,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
@@ -105,6 +108,7 @@ impl Leader {
             followers: SmallVec::new(),
             acknowledged: 0,
             waiting: VecDeque::new(),
+            doubted: Vec::new(),
             confirmations: Confirmations::default(),
             renewals: Renewals::default(),
             proposal: None,
@@ -167,7 +171,7 @@ impl Leader {
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
         let check = cx.log(self.id).check_batch(batch.header());
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
     }
 
     pub fn append_first(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -175,7 +179,7 @@ impl Leader {
             SequenceCheck::OutOfOrder => SequenceCheck::Next,
             check => check,
         };
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
     }
 
     pub fn append_replacement(
@@ -185,7 +189,7 @@ impl Leader {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let check = cx.log(self.id).check_replacement(batch.header());
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Next, waiter)
     }
 
     fn take(
@@ -329,7 +333,9 @@ impl Leader {
     }
 
     fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {
-        cx.notices.extend(self.waiting.drain(..).map(|write| Notice::Written(write.waiter, Err(refusal))));
+        let waiters =
+            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
+        cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
     pub fn step_down(mut self, cx: &mut Context) {

@@ -25,8 +25,7 @@ const LINK_WITHIN: Duration = Duration::from_secs(1);
 /// Outlasts a stall of the other process.
 const PROVE_WITHIN: Duration = Duration::from_secs(5);
 
-/// How long bytes may go unacknowledged. A stalled broker's kernel acknowledges until its window
-/// is full, which only data is likely to bring about; so data gets longer than a tolerated stall.
+/// How long bytes may go unacknowledged. A link is dearer to set up again, so it outlasts a tolerated stall of a machine.
 fn give_up_after(lane: Lane) -> Duration {
     match lane {
         Lane::Control => Duration::from_millis(1500),
@@ -82,7 +81,8 @@ impl Visit {
         if !self.connected {
             self.stream.connected()?;
             self.connected = true;
-            self.stream.tune(give_up_after(Lane::Control))?;
+            self.stream.tune()?;
+            self.stream.give_up_after(give_up_after(Lane::Control))?;
             self.speak()?;
         }
         while self.finish_encrypting()?
@@ -144,7 +144,7 @@ impl Visit {
         let result = result.and_then(|agreement| {
             let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
             stream.deregister(registry)?;
-            stream.tune(give_up_after(lane))?;
+            stream.give_up_after(give_up_after(lane))?;
             Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself, checks_clients })
         });
         match dialled {

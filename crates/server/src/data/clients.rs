@@ -21,9 +21,6 @@ use crate::complaint::Complaint;
 use crate::events::Source;
 use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
 
-/// For a client whose machine has vanished, or that has stopped reading altogether.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
-
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub clients: ClientLimits,
@@ -104,7 +101,7 @@ impl Clients {
         }
         self.last_id += 1;
         let (id, token) = (ConnectionId(self.last_id), Source::Client.token(self.last_id));
-        if stream.tune(GIVE_UP_AFTER).and_then(|()| stream.register(registry, token)).is_ok() {
+        if stream.tune().and_then(|()| stream.register(registry, token)).is_ok() {
             let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
             self.scheduler.open(now, id, tenant, Client::new(now, stream, from));
             news.push(DataInput::ClientConnected(id, origin));

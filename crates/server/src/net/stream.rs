@@ -15,9 +15,15 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::tls::{Tls, Wire};
 
+/// Longer than any stall that a broker outlasts without being fenced.
+const CLOSED_WINDOW_PATIENCE: Duration = Duration::from_secs(15);
+
 pub struct Stream {
     socket: Socket,
     tls: Option<Box<Tls>>,
+    /// Zero leaves it to the kernel.
+    patience: Duration,
+    had_closed_window: bool,
 }
 
 struct Socket {
@@ -57,6 +63,8 @@ impl Stream {
         Self {
             socket: Socket { tcp, readable: false, writable: true, hung_up: false, broken: false },
             tls: None,
+            patience: Duration::ZERO,
+            had_closed_window: false,
         }
     }
 
@@ -77,16 +85,50 @@ impl Stream {
         Ok(())
     }
 
-    /// Sends without delay, and breaks once the other machine has acknowledged nothing for
-    /// `give_up_after`, instead of retrying ever more rarely for a quarter of an hour.
-    pub fn tune(&self, give_up_after: Duration) -> io::Result<()> {
+    /// Sends without delay, and breaks two minutes after the other machine has vanished, if it is idle.
+    pub fn tune(&self) -> io::Result<()> {
         let socket = SockRef::from(&self.socket.tcp);
         socket.set_tcp_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
-        socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)))?;
+        socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)).with_retries(6))
+    }
+
+    /// Breaks once the other machine has acknowledged nothing for this long, instead of retrying ever more rarely for a
+    /// quarter of an hour. Linux counts the time of a closed window too, so the owner must [mind](Self::mind_window) that.
+    pub fn give_up_after(&mut self, patience: Duration) -> io::Result<()> {
+        self.patience = patience;
+        self.set_user_timeout(patience)
+    }
+
+    /// Gives a process that does not read, on a machine that does answer, longer than a silent machine.
+    pub fn mind_window(&mut self) {
+        let is_closed = self.is_window_closed();
+        if std::mem::replace(&mut self.had_closed_window, is_closed) != is_closed {
+            _ = self.set_user_timeout(if is_closed { CLOSED_WINDOW_PATIENCE } else { self.patience });
+        }
+    }
+
+    fn set_user_timeout(&self, timeout: Duration) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        socket.set_tcp_user_timeout(Some(give_up_after))?;
+        SockRef::from(&self.socket.tcp).set_tcp_user_timeout(Some(timeout))?;
         Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn is_window_closed(&self) -> bool {
+        // `struct tcp_info` as far as `tcpi_snd_wnd`. A failure, or a kernel before 5.4, leaves that open.
+        let mut info = [u32::MAX; 58];
+        let (fd, mut size) = (self.socket.tcp.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the kernel writes no more than `size` bytes.
+        unsafe {
+            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut size)
+        };
+        info.last() == Some(&0)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn is_window_closed(&self) -> bool {
+        false
     }
 
     /// A reset leaves nothing behind in either kernel, where a close holds a port for a minute.
@@ -224,5 +266,28 @@ impl Wire for Socket {
         });
         self.writable = count == pieces.iter().map(|piece| piece.len()).sum::<usize>();
         count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_that_stalls_is_not_taken_for_a_silent_machine() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let [(mut minded, _reader), (unminded, _other)] = [(); 2].map(|()| {
+            let mut stream = Stream::dial(listener.local_addr().unwrap()).unwrap();
+            let reader = listener.accept().unwrap();
+            stream.give_up_after(Duration::from_secs(1)).unwrap();
+            while stream.write(&[IoSlice::new(&[0; 1 << 16])]) > 0 {}
+            (stream, reader)
+        });
+        for _ in 0..40 {
+            minded.mind_window();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(unminded.connected().unwrap_err().kind(), ErrorKind::TimedOut);
+        minded.connected().unwrap();
     }
 }

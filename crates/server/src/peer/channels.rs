@@ -4,6 +4,7 @@
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mio::Registry;
@@ -14,11 +15,14 @@ use shoal_base::{Frame, Incarnation, Moment};
 use super::Agreement;
 use super::handshake::Seals;
 use super::secret::TAG_BYTES;
+use crate::clock;
 use crate::events::Source;
 use crate::net::{Framed, Lend, Lendable, Loan, Readiness, Scratch, Slot, Stream, Task};
 
 /// A channel carries the work of many clients, so it gets more reads a turn than one of them.
 const READS_A_TURN: usize = 16;
+/// Well within the time after which a channel breaks. Its owner turns more often than this while a peer owes it an answer.
+const MIND_WINDOWS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Channel {
     pub peer: Incarnation,
@@ -128,6 +132,17 @@ impl Lendable for Channel {
 struct Open {
     channel: Slot<Channel>,
     is_active: bool,
+    /// The other kernel has yet to take some of what was sent, for all we know.
+    is_sending: bool,
+}
+
+impl Open {
+    fn mind_window(&mut self) {
+        if let Some(Channel { framed, .. }) = self.channel.get_mut() {
+            framed.stream.mind_window();
+            self.is_sending = !framed.stream.is_acknowledged();
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -145,19 +160,21 @@ pub struct Channels {
     last_id: u64,
     /// Those that may have something to read or write. The rest cost nothing.
     active: Vec<u64>,
+    minded_at: Moment,
 }
 
 impl Channels {
     pub fn new(max_frame_bytes: usize) -> Self {
         let (open, parting) = Default::default();
-        Self { max_frame_bytes, open, parting, last_id: 0, active: Vec::new() }
+        Self { max_frame_bytes, open, parting, last_id: 0, active: Vec::new(), minded_at: Moment::START }
     }
 
     pub fn add(&mut self, registry: &Registry, mut channel: Channel) -> io::Result<u64> {
         self.last_id += 1;
         channel.framed.stream.register(registry, Source::Channel.token(self.last_id))?;
         channel.max_frame_bytes = self.max_frame_bytes;
-        self.open.insert(self.last_id, Open { channel: Slot::new(channel), is_active: false });
+        self.open
+            .insert(self.last_id, Open { channel: Slot::new(channel), is_active: false, is_sending: false });
         Ok(self.last_id)
     }
 
@@ -228,8 +245,14 @@ impl Channels {
                 channel.flush();
                 channel.framed.stream.is_readable()
             });
+            open.is_sending = true;
             open.is_active
         });
+        let now = clock::moment();
+        if now - self.minded_at >= MIND_WINDOWS_EVERY {
+            self.minded_at = now;
+            self.open.values_mut().filter(|open| open.is_sending).for_each(Open::mind_window);
+        }
     }
 
     pub fn close(&mut self, id: u64) {

@@ -57,3 +57,20 @@ fn what_the_real_disk_has_synced_outlasts_a_power_cut() {
         assert_eq!(removed, []);
     });
 }
+
+#[test]
+fn a_failed_write_back_is_not_forgotten_with_a_closed_file() {
+    with_disk(|outer| {
+        fs::create_dir(outer.data()).unwrap();
+        let thin = Disk::new(outer.data().join("thin"), 16 << 20);
+        let folder = FolderDisk::new(thin.data()).unwrap().keeping_open(1);
+        outer.fill();
+        folder.open("a").unwrap().write_at(0, &[1; 1 << 20]).unwrap();
+        folder.open("b").unwrap();
+        // Linux forgets the failure once anybody has been told, just as when the inode leaves memory.
+        _ = FolderDisk::new(thin.data()).unwrap().open("a").unwrap().write_back();
+        outer.make_room();
+        folder.open("b").unwrap().sync().unwrap();
+        assert!(folder.open("a").unwrap().sync().is_err());
+    });
+}

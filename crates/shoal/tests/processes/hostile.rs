@@ -138,11 +138,11 @@ fn neither_a_long_time_out_nor_new_connections_nor_silence_lift_a_quota() {
         let (before, began) = (locked.cluster.end_offset("trips"), Instant::now());
         let large =
             Write { batch: batch(Codec::None, 1, 500_000), timeout_ms: i32::MAX, acks, ..Write::small() };
-        let codes = Vec::from_iter((0..40).map(|_| write(&mut locked.log_in(0, "good"), &large)));
+        let codes = Vec::from_iter((0..40).map(|_| write_impatiently(locked.log_in(0, "good"), &large, 100)));
         // A second of burst, 15 s that it may owe, and the write that passes those.
         let stored = (locked.cluster.end_offset("trips") - before) as f64 * 500_000.0;
         assert!(stored <= f64::from(rate) * (began.elapsed().as_secs_f64() + 16.0) + 500_000.0, "{stored}");
-        assert!(acks == 0 || codes.contains(&ResponseError::RequestTimedOut.code()), "{codes:?}");
+        assert!(acks == 0 || codes.contains(&-1) && codes.iter().all(|&code| code <= 0), "{codes:?}");
         let load = locked.as_admin("shoal status --load");
         assert!(acks == 0 || load.contains("user \"good\" with client id \"*\" is"), "{load}");
     }
@@ -159,7 +159,9 @@ fn writes_that_are_denied_spend_nobodys_quota() {
     }
     let mut link = locked.log_in(0, "good");
     assert_eq!(write(&mut link, &large), 0);
-    assert_ne!(write(&mut locked.log_in(0, "good"), &large), 0, "the quota is in force");
+    let end = locked.cluster.end_offset("trips");
+    assert_eq!(write_impatiently(locked.log_in(0, "good"), &large, 2000), -1, "the quota is in force");
+    assert_eq!(locked.cluster.end_offset("trips"), end);
 }
 
 /// `good` may write to `trips`, and `nobody` can only log in.
@@ -314,6 +316,12 @@ fn write(link: &mut TcpStream, Write { batch, client_id, timeout_ms, acks }: &Wr
     }
     call(link, &request, 9, client_id)
         .map_or(-1, |answer| answer.responses[0].partition_responses[0].error_code)
+}
+
+/// Hangs up on a write that is held back.
+fn write_impatiently(mut link: TcpStream, what: &Write, patience_ms: u64) -> i16 {
+    link.set_read_timeout(Some(Duration::from_millis(patience_ms))).unwrap();
+    write(&mut link, what)
 }
 
 fn call<R: Request>(

@@ -20,11 +20,22 @@ fn java_is_held_to_its_quotas() {
 
 #[test]
 fn librdkafka_is_held_to_its_quotas() {
+    is_held_to_its_quotas(librdkafka);
+}
+
+#[test]
+fn librdkafka_loses_no_write_although_it_sends_more_than_its_time_out_allows() {
     is_held_to_its_quotas(|| {
-        let mut python = Command::new("python3");
-        python.env("PYTHONPATH", fetched("python-client")).arg(source("clients/python/greedy.py"));
+        let mut python = librdkafka();
+        python.env("OVERSENDS", "yes");
         python
     });
+}
+
+fn librdkafka() -> Command {
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", fetched("python-client")).arg(source("clients/python/greedy.py"));
+    python
 }
 
 /// The program goes as fast as it may, and prints the bytes a second that it got once its burst was spent.

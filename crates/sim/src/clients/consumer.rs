@@ -274,7 +274,13 @@ async fn fetch(
         .with_topics(vec![topic]);
     let mut answer = connection.call(&request, 12, max_wait + PATIENCE).await?;
     outcome(answer.error_code)?;
+    if answer.responses.is_empty() && answer.throttle_time_ms > 0 {
+        return Ok(PartitionData::default().with_high_watermark(-1));
+    }
     let answer = answer.responses.remove(0).partitions.remove(0);
+    if from < answer.high_watermark && answer.records.as_ref().is_none_or(|records| records.is_empty()) {
+        broken!(Durability, "broker {} says that {partition} has nothing at {from}", connection.broker);
+    }
     outcome(answer.error_code).map(|()| answer)
 }
 

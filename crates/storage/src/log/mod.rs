@@ -21,7 +21,7 @@ pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
 use self::producers::Producers;
-pub use self::producers::{PastProducers, SequenceCheck};
+pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
@@ -205,6 +205,16 @@ impl Log {
     /// What the sequence alone says. It takes an evicted producer for one that has expired.
     pub fn check_sequence(&self, sequence: Sequence) -> SequenceCheck {
         self.state.producers.check(sequence)
+    }
+
+    /// The batches that had this sequence and may be sent again, newest first.
+    pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
+        self.state.producers.originals(sequence)
+    }
+
+    /// Where the producer's last batch ends.
+    pub fn end_of_producer(&self, producer: i64) -> Option<Offset> {
+        self.state.producers.end_of(producer)
     }
 
     pub fn knows_producer(&self, producer: i64) -> bool {

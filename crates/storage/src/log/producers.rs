@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::iter;
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ const PRODUCER_BYTES: u64 = 80;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SequenceCheck {
     Next,
+    /// By its sequence. Its records are yet to be compared with those of the [originals](crate::Log::originals).
     Duplicate {
         base_offset: Offset,
         end_offset: Offset,
@@ -39,6 +41,12 @@ pub enum SequenceCheck {
     StaleEpoch,
     /// The producer's state was evicted, and the batch may be one that the log has already taken or passed.
     Unknowable,
+}
+
+impl From<Original> for SequenceCheck {
+    fn from(Original { base_offset, end_offset, max_timestamp, .. }: Original) -> Self {
+        Self::Duplicate { base_offset, end_offset, max_timestamp }
+    }
 }
 
 /// What a log that starts afresh cannot learn from the batches that it is yet to be sent.
@@ -57,16 +65,83 @@ impl PastProducers {
     }
 }
 
+/// A batch of the log that a producer may send again.
+#[derive(Clone, Copy, Debug)]
+pub struct Original {
+    pub base_offset: Offset,
+    pub end_offset: Offset,
+    pub max_timestamp: i64,
+    /// Unknown if compaction had thinned the batch before this log got it, or if an earlier format noted it.
+    pub checksum: Option<NonZero<u32>>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredSent", into = "StoredSent")]
 struct Sent {
     epoch: i16,
     first: i32,
     count: u32,
+    checksum: Option<NonZero<u32>>,
     leader_epoch: LeaderEpoch,
-    /// How many batches of this producer that leader had taken before, up to 255.
-    place: u8,
     base_offset: Offset,
-    max_timestamp: i64,
+    stamp: Stamp,
+}
+
+/// A batch's greatest timestamp in 44 bits and its place in four, so that a [`Sent`] takes 32 bytes. The timestamp matters
+/// only if a broker set it, and is exact until the year 2248.
+#[derive(Clone, Copy, Debug)]
+struct Stamp([u8; 6]);
+
+impl Stamp {
+    fn new(max_timestamp: i64, place: u8) -> Self {
+        let both = max_timestamp.clamp(-1, (1 << 43) - 1) << 4 | i64::from(place.min(15));
+        let [_, _, low @ ..] = both.to_be_bytes();
+        Self(low)
+    }
+
+    fn max_timestamp(self) -> i64 {
+        let [a, b, c, d, e, f] = self.0;
+        i64::from_be_bytes([a, b, c, d, e, f, 0, 0]) >> 20
+    }
+
+    /// How many batches of this producer that leader had taken before, up to 15.
+    fn place(self) -> u8 {
+        self.0[5] & 15
+    }
+}
+
+/// The checksum lies in the upper half of the count. Numbers take only the bytes that they
+/// need, so what formats 6 to 8 wrote reads as a batch of unknown checksum.
+type StoredSent = (i16, i32, u64, LeaderEpoch, u8, Offset, i64);
+
+impl From<StoredSent> for Sent {
+    fn from((epoch, first, both, leader_epoch, place, base_offset, max_timestamp): StoredSent) -> Self {
+        let (count, checksum) = (both as u32, NonZero::new((both >> 32) as u32));
+        Self {
+            epoch,
+            first,
+            count,
+            checksum,
+            leader_epoch,
+            base_offset,
+            stamp: Stamp::new(max_timestamp, place),
+        }
+    }
+}
+
+impl From<Sent> for StoredSent {
+    fn from(it: Sent) -> Self {
+        let both = u64::from(it.checksum.map_or(0, NonZero::get)) << 32 | u64::from(it.count);
+        (
+            it.epoch,
+            it.first,
+            both,
+            it.leader_epoch,
+            it.stamp.place(),
+            it.base_offset,
+            it.stamp.max_timestamp(),
+        )
+    }
 }
 
 impl Sent {
@@ -74,8 +149,10 @@ impl Sent {
         self.base_offset.saturating_add(self.count.into())
     }
 
+    /// A client may use its last batch's sequence again, for other records.
     fn follows(&self, last: Option<&Self>) -> bool {
-        self.first == last.filter(|last| last.epoch == self.epoch).map_or(0, Self::next_sequence)
+        let last = last.filter(|last| last.epoch == self.epoch);
+        last.map_or(self.first == 0, |last| [last.next_sequence(), last.first].contains(&self.first))
     }
 
     fn next_sequence(&self) -> i32 {
@@ -161,7 +238,8 @@ impl Producer {
         let epoch = self.sent[at].leader_epoch;
         let of_its_leader = || self.sent[at..].iter().take_while(|it| it.leader_epoch == epoch);
         of_its_leader().nth(REMEMBERED).is_none()
-            || epoch > LeaderEpoch(0) && of_its_leader().all(|sent| usize::from(sent.place) < AT_A_NEW_LEADER)
+            || epoch > LeaderEpoch(0)
+                && of_its_leader().all(|sent| usize::from(sent.stamp.place()) < AT_A_NEW_LEADER)
     }
 
     /// The batches that it may send again, newest first. Any number may be uncommitted, so the rest of an epoch is
@@ -263,14 +341,26 @@ impl Producers {
         if sequence.first == newest.next_sequence() {
             return SequenceCheck::Next;
         }
+        self.originals(sequence).next().map_or(SequenceCheck::OutOfOrder, SequenceCheck::from)
+    }
+
+    /// The batches that had this sequence, newest first.
+    pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
-        let original =
-            producer.awaited().find(|sent| (sent.epoch, sent.first, sent.next_sequence()) == asked);
-        original.map_or(SequenceCheck::OutOfOrder, |original| SequenceCheck::Duplicate {
-            base_offset: original.base_offset,
-            end_offset: original.end_offset(),
-            max_timestamp: original.max_timestamp,
+        let awaited = self.known.get(&sequence.producer).into_iter().flat_map(Producer::awaited);
+        awaited.filter(move |sent| (sent.epoch, sent.first, sent.next_sequence()) == asked).map(|sent| {
+            Original {
+                base_offset: sent.base_offset,
+                end_offset: sent.end_offset(),
+                max_timestamp: sent.stamp.max_timestamp(),
+                checksum: sent.checksum,
+            }
         })
+    }
+
+    /// Where the producer's last batch ends.
+    pub fn end_of(&self, producer: i64) -> Option<Offset> {
+        self.known.get(&producer).map(Producer::end_offset)
     }
 
     pub fn knows(&self, producer: i64) -> bool {
@@ -296,8 +386,17 @@ impl Producers {
         let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
         let (count, leader_epoch) = ((header.end_offset() - base_offset) as u32, header.leader_epoch());
         let before = producer.sent.last().filter(|last| last.leader_epoch == leader_epoch);
-        let place = before.map_or(0, |before| before.place.saturating_add(1));
-        let sent = Sent { epoch, first, count, leader_epoch, place, base_offset, max_timestamp };
+        let place = before.map_or(0, |before| before.stamp.place() + 1);
+        let checksum = NonZero::new(header.checksum()).filter(|_| header.record_count() as u32 == count);
+        let sent = Sent {
+            epoch,
+            first,
+            count,
+            checksum,
+            leader_epoch,
+            base_offset,
+            stamp: Stamp::new(max_timestamp, place),
+        };
         producer.push(sent, header.base_timestamp(), gaps_before);
         self.bytes[producer.tier()] += producer.bytes();
     }
@@ -437,6 +536,16 @@ mod tests {
         assert!((0..COUNT).filter(is_known).eq(COUNT - 5..COUNT));
         producers.note(batch(COUNT).header(), COUNT.into(), 0);
         assert_eq!(producers.remembered_batches().len(), 6);
+    }
+
+    #[test]
+    fn a_checksum_is_stored_and_a_batch_of_an_earlier_format_has_none() {
+        let earlier = shoal_base::encode(&(1i16, 2i32, u32::MAX, LeaderEpoch(4), 5u8, 6i64, 7i64));
+        let sent: Sent = shoal_base::decode(&earlier).unwrap();
+        assert_eq!((sent.count, sent.checksum, sent.stamp.max_timestamp()), (u32::MAX, None, 7));
+        let checksum = NonZero::new(u32::MAX);
+        let again: Sent = shoal_base::decode(&shoal_base::encode(&Sent { checksum, ..sent })).unwrap();
+        assert_eq!((again.count, again.checksum, again.stamp.max_timestamp()), (u32::MAX, checksum, 7));
     }
 
     #[test]

@@ -163,6 +163,11 @@ impl Cursor {
         self.max_bytes = asked.partition_max_bytes.max(0) as usize;
     }
 
+    /// Whether the part brings nothing for now, although there is something at the consumer's offset, or may be.
+    pub fn is_put_off(&self, part: &Part) -> bool {
+        part.batches.is_empty() && (self.offset < part.bounds.high_watermark || part.expecting.is_some())
+    }
+
     pub fn unwatch(&mut self, watch: &mut Watch) {
         if let Some(id) = self.id.take() {
             watch.partitions.remove(&(id, self.place));
@@ -210,7 +215,6 @@ impl Cursor {
             part.fail(error, quota);
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
-                // Waiting for our image is quicker than the client's back-off.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
                 _ => Progress::Failed,
             }

@@ -18,8 +18,13 @@ use crate::alarms::Alarms;
 use crate::connections::Responder;
 use crate::topics::TopicKey;
 
-/// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.
+/// How long past its time an empty response waits for the in-sync replicas to confirm their leader.
 const GRACE: Duration = Duration::from_secs(1);
+/// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
+/// This is less than any stock client's time-out.
+const GRACE_FOR_A_DISK: Duration = Duration::from_secs(8);
+/// How long a fetch waits for this broker to learn of its leader epoch. A client that is refused backs off for as long.
+const EPOCH_WAIT: Duration = Duration::from_millis(100);
 
 /// How long a response that could go waits for the cold reads that it began. What they bring is kept only briefly, so a
 /// consumer that pauses between its fetches would never find it there.
@@ -77,7 +82,7 @@ pub(super) struct Poll {
     reads_due: Option<Moment>,
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
     is_held_up: bool,
-    /// Its client must not get a batch without records and nothing else.
+    /// Its client must not get a batch without records and nothing else, nor an answer that names no partition.
     pub wants_only_records: bool,
 }
 
@@ -270,6 +275,9 @@ impl Session {
             if part.is_loading() && poll.quota.bytes == 0 {
                 held_until = poll.awaits_reads(now.at);
             }
+            if part.error == Some(ErrorCode::UnknownLeaderEpoch) {
+                poll.due = poll.due.min(now.at + EPOCH_WAIT);
+            }
             poll.is_full |= progress == Progress::Crowded;
             poll.urgent |= progress != Progress::Waiting;
             // One that found no room keeps its place, and so goes first next time.
@@ -290,7 +298,7 @@ impl Session {
         let mut until = poll.due;
         if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting.is_some())
         {
-            until = until + GRACE;
+            until = until + if self.parts.iter().any(Part::is_loading) { GRACE_FOR_A_DISK } else { GRACE };
         }
         let alarm =
             (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
@@ -348,9 +356,23 @@ impl Session {
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
         self.marked.sort_by_key(|&key| self.cursors[key].part);
+        // Clients want every partition of a full fetch named, unless the answer names none and tells them to pause.
+        let only_throttles = poll.quota.is_throttled
+            && throttle_time.as_millis() > 0
+            && !poll.wants_only_records
+            && parts.iter().all(|part| part.error.is_none());
+        let is_filled_by_others = poll.is_full && poll.quota.bytes > 0;
         parts.retain_mut(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
+            // No records below a high watermark means that compaction took them, and some clients then skip ahead.
+            let is_put_off = cursor.is_put_off(part) && !is_filled_by_others;
+            if only_throttles || is_put_off && poll.incremental {
+                return false;
+            }
+            if is_put_off {
+                part.bounds.high_watermark = -1;
+            }
             if poll.wants_only_records && !part.has_records() {
                 part.batches.clear();
             }

@@ -1,6 +1,7 @@
 """Writes or reads as fast as a quota allows, with time-outs of a second. Prints the rate once the burst is spent."""
 
 import logging
+import os
 import sys
 import time
 
@@ -9,6 +10,8 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 action, bootstrap = sys.argv[1:]
 SETTLING, MEASURED, VALUE = 3, 25 if action == "produce" else 12, bytes(1000)
 PAUSE = 0.05
+# It then has more in flight than the quota pays for within its time-out, so requests must time out. No record may fail.
+OVERSENDS = action == "produce" and "OVERSENDS" in os.environ
 counts = dict(bytes=0, throttled=0, troubles=0)
 began = last = None
 # When the measuring began and ended.
@@ -44,19 +47,19 @@ class TimeOuts(logging.Handler):
 
 
 log = logging.getLogger()
-log.addHandler(TimeOuts())
+log.addHandler(logging.NullHandler() if OVERSENDS else TimeOuts())
 log.setLevel(logging.INFO)
 config = {
     "bootstrap.servers": bootstrap,
     "client.id": "greedy",
     "socket.timeout.ms": 1000,
     "logger": log,
-    "error_cb": trouble,
+    "error_cb": print if OVERSENDS else trouble,
     "throttle_cb": lambda _: counts.update(throttled=counts["throttled"] + 1),
 }
 
 if action == "produce":
-    limits = {"request.timeout.ms": 1000, "enable.idempotence": True, "queue.buffering.max.messages": 500}
+    limits = {"request.timeout.ms": 1000, "enable.idempotence": True, "queue.buffering.max.messages": 500 if OVERSENDS else 200}
     producer = Producer(config | limits)
     while not is_over():
         try:

@@ -1,0 +1,64 @@
+//! A batch is a retry by its records, and not by its sequence alone.
+
+use shoal_base::{NewBatch, Sequence};
+use shoal_records::{BatchBuilder, Codec};
+use shoal_storage::Limits;
+use shoal_wire::ErrorCode;
+
+use crate::cluster::{Cluster, partition};
+use crate::requests::{produce, small};
+
+/// Two records, of which only the second tells one batch from another.
+fn pair(first: i32, value: &str, time: i64, codec: Codec) -> NewBatch {
+    let mut builder = BatchBuilder::default();
+    builder.push(time, None, Some(b"always the same"));
+    builder.push(2 * time, None, Some(value.as_bytes()));
+    builder.finish(codec, Some(Sequence { producer: 1, epoch: 0, first, last: first + 1 }))
+}
+
+fn write(cluster: &mut Cluster, broker: usize, batch: &NewBatch) -> Result<i64, i16> {
+    let response = cluster.ask(broker, 9, &produce(&[(0, batch)]));
+    let answer = &response.responses[0].partition_responses[0];
+    if answer.error_code == 0 { Ok(answer.base_offset) } else { Err(answer.error_code) }
+}
+
+#[test]
+fn other_records_are_stored_and_a_retry_is_not_however_it_is_dated_or_compressed() {
+    for time in ["CreateTime", "LogAppendTime"] {
+        let mut cluster = Cluster::new(1);
+        cluster.configure("message.timestamp.type", time);
+        let sent =
+            [("a", 1, Codec::None), ("b", 1, Codec::None), ("a", 7, Codec::Gzip), ("b", 900, Codec::Zstd)];
+        let offsets = sent.map(|(value, time, codec)| write(&mut cluster, 0, &pair(0, value, time, codec)));
+        assert_eq!(offsets, [0, 2, 0, 2].map(Ok));
+        assert_eq!(write(&mut cluster, 0, &pair(2, "c", 1, Codec::None)), Ok(4));
+        let late = write(&mut cluster, 0, &pair(0, "d", 1, Codec::None));
+        assert_eq!(late, Err(ErrorCode::RequestTimedOut.code()), "it would lie behind a later batch");
+    }
+}
+
+#[test]
+fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
+    for (value, offset) in [("a", 0), ("b", 3002)] {
+        let mut cluster = Cluster::with_limits(1, Limits::tiny);
+        assert_eq!(write(&mut cluster, 0, &pair(0, "a", 1, Codec::None)), Ok(0));
+        (0..3000).for_each(|_| _ = cluster.write(0, &small()));
+        cluster.elect(0, 1);
+        cluster.wait(200);
+        assert_eq!(write(&mut cluster, 1, &pair(0, value, 5, Codec::None)), Ok(offset));
+    }
+}
+
+#[test]
+fn once_the_original_is_deleted_only_its_very_bytes_are_a_retry() {
+    let mut cluster = Cluster::with_limits(1, Limits::tiny);
+    cluster.configure("retention.ms", "1000");
+    assert_eq!(write(&mut cluster, 0, &pair(0, "a", 1, Codec::None)), Ok(0));
+    for _ in 0..60 {
+        cluster.now.unix_ms += 1000;
+        cluster.wait(1000);
+    }
+    assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start(), 2);
+    let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
+    assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())]);
+}

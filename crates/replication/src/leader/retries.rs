@@ -1,0 +1,133 @@
+//! Tells a retry from a batch that only has the sequence of an earlier one. KafkaJS sends such batches, since one
+//! partition's error makes it wind back the sequences of all.
+//!
+//! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
+//! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
+
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{Batch, Moment, NewBatch, Sequence};
+use shoal_records::{has_same_bytes, has_same_records};
+use shoal_storage::{Lookup, Original, SequenceCheck};
+
+use super::Leader;
+use crate::context::Context;
+use crate::notice::{Notice, Refusal, Waiter};
+
+/// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
+const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
+
+/// A batch that waits for its original to come from the disk.
+pub(super) struct Doubted {
+    batch: NewBatch,
+    if_unknowable: SequenceCheck,
+    pub waiter: Waiter,
+    since: Moment,
+}
+
+enum Verdict {
+    Retry(Original),
+    OtherRecords,
+    /// It is not its original byte for byte, and too little of that is left to compare.
+    Unknowable,
+    Loading,
+}
+
+impl Leader {
+    /// As [`Self::take`], once it is settled whether what has a retry's sequence is one.
+    pub(super) fn examine(
+        &mut self,
+        cx: &mut Context,
+        batch: NewBatch,
+        check: SequenceCheck,
+        if_unknowable: SequenceCheck,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        if !matches!(check, SequenceCheck::Duplicate { .. }) {
+            return self.take(cx, batch, check, waiter);
+        }
+        let sequence = batch.header().sequence().expect("only a sequence makes a duplicate");
+        let check = match self.judge(cx, &batch, sequence)? {
+            Verdict::Retry(original) => original.into(),
+            Verdict::OtherRecords => SequenceCheck::Next,
+            Verdict::Unknowable => if_unknowable,
+            Verdict::Loading => {
+                self.doubted.push(Doubted { batch, if_unknowable, waiter, since: cx.now.at });
+                self.watch(cx);
+                return Ok(());
+            }
+        };
+        // It must not be stored behind a batch that its producer numbered later.
+        let log = cx.log(self.id);
+        let is_last =
+            log.originals(sequence).next().map(|it| it.end_offset) == log.end_of_producer(sequence.producer);
+        let check = if check == SequenceCheck::Next && !is_last { SequenceCheck::OutOfOrder } else { check };
+        self.take(cx, batch, check, waiter)
+    }
+
+    /// A read of this log has ended.
+    pub fn reexamine(&mut self, cx: &mut Context) {
+        for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.doubted) {
+            let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.doubted.len());
+            let taken =
+                cx.may_take(&batch).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
+            if let Err(refusal) = taken {
+                cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
+            }
+            self.doubted[before..].iter_mut().for_each(|again| again.since = since);
+        }
+    }
+
+    /// Refuses the batches that have waited longer for their originals.
+    pub(super) fn give_up_doubted(&mut self, cx: &mut Context, patience: Duration) {
+        let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > patience);
+        cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+    }
+
+    fn judge(&self, cx: &mut Context, batch: &NewBatch, sequence: Sequence) -> Result<Verdict, Refusal> {
+        if let Some(original) = cx.log(self.id).originals(sequence).find(|it| has_checksum_of(batch, it)) {
+            return Ok(Verdict::Retry(original));
+        }
+        let mut verdict = Verdict::OtherRecords;
+        for original in Vec::from_iter(cx.log(self.id).originals(sequence)) {
+            let found = match cx.store.read(self.id, original.base_offset, original.end_offset, 0) {
+                Lookup::Loading => return Ok(Verdict::Loading),
+                Lookup::Found(found) => found,
+                Lookup::Damaged => Vec::new(),
+            };
+            let stored = found.first().filter(|stored| stored.header().sequence() == Some(sequence));
+            match stored.map(|stored| is_same(cx, batch, stored)).transpose()?.flatten() {
+                Some(false) => {}
+                None if original.checksum.is_some() => verdict = Verdict::Unknowable,
+                // With no checksum to differ from, nothing speaks against its sequence.
+                Some(true) | None => return Ok(Verdict::Retry(original)),
+            }
+        }
+        Ok(verdict)
+    }
+}
+
+fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
+    let mut checksum = batch.header().checksum();
+    if batch.header().has_log_append_time() {
+        let mut as_then = batch.clone();
+        as_then.set_max_timestamp(original.max_timestamp);
+        checksum = as_then.header().checksum();
+    }
+    original.checksum.is_some_and(|it| it.get() == checksum)
+}
+
+/// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.
+fn is_same(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<bool>, Refusal> {
+    if has_same_bytes(batch, stored) {
+        return Ok(Some(true));
+    }
+    if !cx.comparisons.debt(cx.now.at).is_zero() {
+        return Err(Refusal::Overdue);
+    }
+    let mut bytes = batch.len() + stored.len();
+    let agree = has_same_records(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
+    cx.comparisons.take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
+    Ok(agree.filter(|&agree| !agree || stored.header().record_count() == batch.header().record_count()))
+}

@@ -1,0 +1,21 @@
+# empty-answer-before-the-end
+
+**Status:** fixed. **Kind:** B.
+
+**Found by:** an independent check of `cfeff3c`.
+
+brod 4.8.0 takes an answer with no error, no records and a later high watermark for a compacted offset, and skips it. Shoal gave that answer whenever it put records off: under a quota
+(112 of 20,000 skipped), and after a second of waiting for a disk (11,328 of 333,695).
+
+**The rule.** A partition that brings no batch, although something is or may be at the consumer's offset, tells no high watermark, whatever the reason (`Cursor::is_put_off`). That also covers a leader that
+awaits its confirmation. A session's answer leaves the partition out. A throttled answer names no partition, as Kafka's does. Any other says -1. An answer with nothing else to bring now waits 8 s for its disk.
+
+| Option that lost, on reasoning | Why |
+|---|---|
+| Always leave the partition out | Java discards a full fetch's answer that lacks a partition, Sarama reports an error, and kafka-go wants exactly one. |
+| A retriable error | Clients back off and ask for metadata, and some tell the application. |
+| A high watermark equal to the offset | librdkafka would report the end of the partition. |
+| -1 also when other partitions have filled the response | That is most partitions of a consumer with a backlog, and librdkafka's figure of lag comes from that field. Kafka names them with their high watermarks, so every client that asks for several must bear it. A fetch of one partition cannot be filled by others. |
+
+**Tests.** The cases `empty-answer-under-a-quota` and `empty-answer-from-a-slow-disk` follow brod's rule. They skipped 32 of 5,000 and 21 of 1,000 records before, and none now. Every fetch of one partition in the simulator is held to the rule.
+brod itself was not run again.
