@@ -19,3 +19,15 @@ awaits its confirmation. A session's answer leaves the partition out. A throttle
 
 **Tests.** The cases `empty-answer-under-a-quota` and `empty-answer-from-a-slow-disk` follow brod's rule. They skipped 32 of 5,000 and 21 of 1,000 records before, and none now. Every fetch of one partition in the simulator is held to the rule.
 brod itself was not run again.
+
+## A replay that seemed to hang
+
+One replay of 800 partitions with brod gave no output in 250 s, and four repeats finished. Nothing of that run was kept, so **its cause is not known.** We imitated it with 800 readers that follow brod's rule, 300 records each, and 8 ms added to each read of a file.
+Each figure is from one run of 45 s on a busy machine.
+
+| | Records read, of 240,000 | Empty answers | Readers that got nothing |
+|---|--:|--:|--:|
+| `cfeff3c` | 35,634 | 29,930 | 0 |
+| With this fix | 178,530 | 0 | 0 |
+
+Nothing hung, but the old broker was five times slower. By reading, each skipped offset asks for a new cold read while the last is still queued, so once the queue is a second long it keeps itself long. A moment of slow reads could so have made that replay crawl.

@@ -16,6 +16,8 @@ pub struct Waiter(pub u64);
 pub struct Written {
     pub base_offset: Offset,
     pub max_timestamp: i64,
+    /// False for a retry of what the log held already, which shows nothing about who leads now.
+    pub is_new: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

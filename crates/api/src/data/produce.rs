@@ -183,8 +183,9 @@ impl Entry {
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
-        (self.id, self.sequence) = (Some(id), batch.header().sequence());
-        let fitness = if batch.len() > topic.config.max_batch_bytes {
+        let is_too_large = batch.len() > topic.config.max_batch_bytes;
+        (self.id, self.sequence) = ((!is_too_large).then_some(id), batch.header().sequence());
+        let fitness = if is_too_large {
             Err(ErrorCode::MessageTooLarge.into())
         } else if topic.config.retention.compact && !all_keyed {
             Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."))
@@ -251,8 +252,10 @@ impl Api {
         let Stage::Appended { broker_time, records, bytes, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
-        // What comes behind a gap is sent again, and must not be paid for twice.
-        if let (Some(quota), Err(Refusal::OutOfOrderSequence)) = (quota, &outcome) {
+        // A batch is paid for once, however often a gap or a time-out has it sent.
+        if let (Some(quota), Err(Refusal::OutOfOrderSequence) | Ok(Written { is_new: false, .. })) =
+            (quota, &outcome)
+        {
             quota.refund(&mut self.connections, bytes as usize);
         }
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
@@ -261,7 +264,7 @@ impl Api {
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
-            Ok(Written { base_offset, max_timestamp }) => {
+            Ok(Written { base_offset, max_timestamp, .. }) => {
                 gaps.into_iter().for_each(|(gaps, (id, batch))| gaps.close(id, batch));
                 let traffic = self.meter.at(now.unix_ms);
                 traffic.records_in += u64::from(records);

@@ -127,6 +127,8 @@ impl<S: Socket> Scheduler<S> {
                     let connection = &mut self.connections[key.slot];
                     let delay = if debt.is_zero() { driver.delay(connection.id, &request) } else { debt };
                     connection.muted_until = now + delay;
+                    // A delay that is finer than the clock would be asked for again and again.
+                    let delay = connection.muted_until - now;
                     if delay.is_zero() && self.admit(now, key, &request, is_called) {
                         bytes_left = bytes_left.saturating_sub(request.memory());
                         driver.handle(self.connections[key.slot].id, request);

@@ -81,8 +81,6 @@ struct Waiting {
     since: Moment,
     /// The broker's last round when it was taken.
     round: u64,
-    /// A retry of what the log held already shows nothing about who leads now.
-    is_new: bool,
 }
 
 impl Leader {
@@ -210,9 +208,9 @@ impl Leader {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                let written = Written { base_offset, max_timestamp };
+                let written = Written { base_offset, max_timestamp, is_new: false };
                 let (since, round) = (cx.now.at, cx.rounds);
-                self.waiting.insert(place, Waiting { end, waiter, written, since, round, is_new: false });
+                self.waiting.insert(place, Waiting { end, waiter, written, since, round });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
@@ -258,8 +256,8 @@ impl Leader {
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
-        let written = Written { base_offset, max_timestamp };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds, is_new: true });
+        let written = Written { base_offset, max_timestamp, is_new: true };
+        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
@@ -282,7 +280,7 @@ impl Leader {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
             let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
-            if let Some(round) = committed.rev().find(|write| write.is_new).map(|write| write.round) {
+            if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
                 self.extend_lease(round);
             }
         }
@@ -320,7 +318,7 @@ impl Leader {
     /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
-            if done.is_new {
+            if done.written.is_new {
                 self.drought.end();
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
