@@ -56,10 +56,6 @@ pub struct Image {
     /// The absent brokers for which no election waits. A snapshot has them at its end.
     #[serde(skip)]
     pub gone: BTreeSet<BrokerId>,
-    /// A date that the brokers have lately believed, by which they notice a leap of all their clocks. A snapshot has it
-    /// at its very end, which older ones lack.
-    #[serde(skip)]
-    pub date_ms: Option<i64>,
     /// The active cluster version.
     #[serde(skip)]
     pub version: Version,
@@ -288,7 +284,7 @@ impl Image {
                 self.budget = budget;
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
-            Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::DateRenewed(_) => {}
             Record::VersionRaised(version) => self.version = version,
             Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
