@@ -28,4 +28,4 @@ held and none gets an error. `writes_that_are_denied_spend_nobodys_quota` now sh
 `quotas::librdkafka_is_held_to_its_quotas` failed with the fix: the rate held (396 of 400 kB a second), but requests timed out. It kept 500 kB in flight, which takes 1.25 s, and allowed no time-out of 1 s. Only the refusals, which librdkafka retried in silence,
 could meet both. It became two tests. One keeps every check, with 200 kB in flight. The other keeps the load, the rate and that no record fails, and allows requests to time out. That last point is weaker than before, and is the cost named above.
 
-**What the tests found in the fix.** The second of those then got 323 kB a second, and a recognised retry is since given its price back. The simulator found [a hang](bug-delay-finer-than-the-clock.md).
+**What the tests found in the fix.** The second of those then got 323 kB a second, and a recognised retry is since given its price back, which makes it 396. The meter of written bytes then showed 1.37 of the quota in `producers_share_a_quota_however_many_they_are`, since it counted retries that stored nothing. It no longer does. The simulator found [a hang](bug-delay-finer-than-the-clock.md).

@@ -264,11 +264,13 @@ impl Api {
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
-            Ok(Written { base_offset, max_timestamp, .. }) => {
+            Ok(Written { base_offset, max_timestamp, is_new }) => {
                 gaps.into_iter().for_each(|(gaps, (id, batch))| gaps.close(id, batch));
-                let traffic = self.meter.at(now.unix_ms);
-                traffic.records_in += u64::from(records);
-                traffic.bytes_in += u64::from(bytes);
+                if is_new {
+                    let traffic = self.meter.at(now.unix_ms);
+                    traffic.records_in += u64::from(records);
+                    traffic.bytes_in += u64::from(bytes);
+                }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
             Err(refusal) => Stage::Failed(match gaps {

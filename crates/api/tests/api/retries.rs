@@ -1,6 +1,7 @@
 //! A batch is a retry by its records, and not by its sequence alone.
 
 use shoal_base::{NewBatch, Sequence};
+use shoal_metadata::{Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
 use shoal_wire::ErrorCode;
@@ -52,13 +53,13 @@ fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
 #[test]
 fn once_the_original_is_deleted_only_its_very_bytes_are_a_retry() {
     let mut cluster = Cluster::with_limits(1, Limits::tiny);
-    cluster.configure("retention.ms", "1000");
+    let settings = ["retention.bytes", "segment.bytes"].map(|name| (name.into(), "4096".into()));
+    let config = Box::new(TopicConfig::parse(settings.into()).unwrap());
+    cluster.commit([Record::TopicConfigured(partition(0).topic, config)]);
     assert_eq!(write(&mut cluster, 0, &pair(0, "a", 1, Codec::None)), Ok(0));
-    for _ in 0..60 {
-        cluster.now.unix_ms += 1000;
-        cluster.wait(1000);
-    }
-    assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start(), 2);
+    (0..1000).for_each(|_| _ = cluster.write(0, &small()));
+    cluster.wait(60_000);
+    assert!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start() >= 2);
     let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
     assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())]);
 }
