@@ -73,6 +73,14 @@ impl FolderDisk {
         self.folder.try_clone().map(std::mem::forget).map_err(fs::TryLockError::Error)
     }
 
+    /// Whether the path has ceased to lead to this folder, as when a disk is mounted over it.
+    pub fn is_hidden(&self) -> bool {
+        match (self.folder.metadata(), fs::metadata(&self.path)) {
+            (Ok(ours), Ok(there)) => (ours.dev(), ours.ino()) != (there.dev(), there.ino()),
+            (_, there) => there.is_err_and(|why| why.kind() == io::ErrorKind::NotFound),
+        }
+    }
+
     fn open_files(&self) -> MutexGuard<'_, OpenFiles> {
         self.open.lock().expect("nothing panics under this lock")
     }
