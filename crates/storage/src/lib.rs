@@ -41,7 +41,9 @@ pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
-pub use log::{Age, Cutoffs, Expiry, Generation, Label, Log, PastProducers, Provenance, SequenceCheck};
+pub use log::{
+    Age, Cutoffs, Expiry, Generation, Label, Log, Original, PastProducers, Provenance, SequenceCheck,
+};
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender, Version, decode, decode_next, encode};
 use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
+use shoal_quorum::Site;
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
@@ -22,6 +23,7 @@ pub struct Envelope {
     /// `None` from a broker that has not found its cluster yet.
     pub cluster: Option<ClusterId>,
     pub from: Sender,
+    site: Site,
 }
 
 /// The body of everything but gossip. New variants go at the end.
@@ -59,13 +61,34 @@ pub struct Errand {
 
 impl ControlPlane {
     pub(super) fn seal(&self, body: &impl Serialize) -> Bytes {
-        encode(&(Envelope { version: self.image().version, cluster: self.cluster(), from: self.me }, body))
-            .into()
+        encode(&(
+            Envelope {
+                version: self.image().version,
+                cluster: self.cluster(),
+                from: self.me,
+                site: self.quorum.site(),
+            },
+            body,
+        ))
+        .into()
+    }
+
+    fn tell_of_copy(&mut self, Sender { id, address, .. }: Sender) {
+        if self.polled_at >= self.next_word_of_copies {
+            self.next_word_of_copies = self.polled_at + super::NEXT_COMPLAINT;
+            tracing::warn!(
+                "ignoring a broker {id} at {address}, as a copy: its address is new, and its --join names no broker of ours"
+            );
+        }
     }
 
     pub(super) fn open<T: DeserializeOwned>(&mut self, mut bytes: &[u8]) -> Option<(Envelope, T)> {
         static TOLD: Once = Once::new();
         let envelope: Envelope = decode_next(&mut bytes).ok()?;
+        if self.quorum.is_of_another_site(envelope.from, envelope.cluster, envelope.site) {
+            self.tell_of_copy(envelope.from);
+            return None;
+        }
         if let Err(reason) = self.life.check_not_outdated(envelope.version) {
             if self.cluster().is_none() || self.cluster() == envelope.cluster {
                 self.outputs.push(ControlOutput::Exit(Err(reason)));
