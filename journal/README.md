@@ -22,6 +22,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
+- [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.
 - [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.

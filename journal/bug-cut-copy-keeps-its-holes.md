@@ -1,8 +1,6 @@
 # cut-copy-keeps-its-holes
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** After committed records of a compacted partition are given up, a copy that may have holes is set aside whole and fetched anew. Without room for that file it waits, and only its broker's log says why. If the leader turns out to be damaged, reads stop there and writes may stop, though the records are in that file. A few kinds of holes are not noticed. `cleanup::but_not_before_its_leader_has_been_read` is expected to fail.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the operator's tools, at `4cce615`.
 
@@ -11,12 +9,14 @@ So the keys vanished at the next change of leader, and from every disk once the 
 
 **The cause.** Two logs count as equal up to any offset where they have the same epoch. That holds for a compacted log only while the records that replaced others are kept.
 
-**The fix** (`replication/src/follower.rs`). Such a log starts over, and copies the leader's. It is first set aside whole, since nobody has read the leader's. That happens in two cases.
+**The fix** is that [giving records up begins a generation](generations.md). The scripts below hold under it, `cleanup::but_not_before_its_leader_has_been_read` among them. The rest of this entry tells of the guesses that it replaced.
+
+**The earlier fix.** Such a log starts over, and copies the leader's. It is first set aside whole, since nobody has read the leader's. That happens in two cases.
 
 - It must cut committed records that the leader is known to lack, and a pass has covered some of those or it was copied with gaps. That covers overrides, take-overs and elections that old disks have won.
 - It was copied with gaps, is out of sync or blank, and a leader has been forced since. Half a copy need not be cut at all, although the records that made its gaps are lost.
 
-**The tests.** `cleanup::a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced` and `half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut` were seen to fail without the fix. The case is `cut-copy-keeps-its-holes`.
+**The tests.** `cleanup::a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_replaced` and `half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut` were seen to fail without the fix. The case is `cut-copy-keeps-its-holes`.
 
 **The cost.** After such a loss, each such copy writes one more file, which counts as unconfirmed, and is fetched anew before it is in sync. So it no longer mends damage in the leader's copy; those records are then only in that file.
 

@@ -1,8 +1,6 @@
 # given-up-record-returns
 
-**Status:** partly fixed. **Kind:** B.
-
-**What is left:** In a compacted topic, a copy that was compacted before `unclean.record.skip.enable` gave up a record has dropped the older values of its key, which another copy may still have. So that key has its older value or none, by who leads. Write such keys again, or wipe the disk that came back. `damage::nor_in_one_that_was_compacted_before_the_record_was_given_up` is expected to fail.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fix of [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md).
 
@@ -28,6 +26,9 @@ and `records_are_not_given_up_if_their_file_has_just_been_put_back` failed witho
 from before that. `a_record_that_was_given_up_replaces_no_value_in_any_copy` failed without this. It does not help a copy that was compacted earlier. That copy no longer has the older value, and the others cannot drop it, since they cannot read which key was given up.
 Only copying the whole log again would make them agree, and that was not built. It would destroy the only sound copy of the record that was given up, and the later value of that key with it.
 Nor would it be enough: if the copy that was compacted returns when no other is left, it can only serve the key without a value or serve nothing at all. These are reasons, and not the outcome of an attempt.
+
+**That has since been built:** [a skip begins a generation](generations.md). Neither reason stood. What the leader lacks is set aside, not destroyed. And a copy that leads when no other is left has been forced, which gives records up anew.
+`nor_in_one_that_was_compacted_before_the_record_was_given_up` was the expected failure, and holds unchanged. The case is `given-up-record-returns`.
 
 We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
 

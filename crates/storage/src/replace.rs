@@ -115,7 +115,7 @@ impl Step {
         while let Ok(open) = &mut scan {
             match open.next() {
                 Ok(None) => break,
-                Ok(Some(batch)) if self.patch_has(&batch) => {}
+                Ok(Some(batch)) if batch.header().end_offset() <= from || self.patch_has(&batch) => {}
                 Ok(Some(batch)) => {
                     let opened = file.map_or_else(|| disk.open(&self.draft.surplus.log_name()), Ok);
                     let opened = opened.map_err(Trouble::Passing)?;

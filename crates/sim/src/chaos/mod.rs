@@ -2,7 +2,7 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else.
+//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
 
 mod addresses;
 mod bad_start;

@@ -282,9 +282,14 @@ fn a_gap_between_two_epochs_may_have_been_the_earlier_ones() {
 fn a_batch_that_compaction_has_thinned_counts_as_a_gap() {
     let mut rig = Rig::new(keep_all());
     rig.store.append(rig.now, P, NewBatch::wrap(&[0; 10], 1, 0, None).place(0, LeaderEpoch(1)));
-    assert!(!rig.log().was_sent_gaps());
+    // As in a folder of format 8, which has noted no basis.
+    let inferred = |rig: &mut Rig| {
+        rig.settle();
+        rig.after_power_cut(0).log().provenance().whole_from()
+    };
+    assert_eq!(inferred(&mut rig), 0);
     rig.store.append(rig.now, P, NewBatch::empty().place(1, LeaderEpoch(1)));
-    assert!(rig.log().was_sent_gaps());
+    assert_eq!(inferred(&mut rig), 2);
 }
 
 /// One log compacts and purges, while its twin cannot, being damaged in the batch that has the tombstone.
