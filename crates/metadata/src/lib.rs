@@ -48,7 +48,7 @@ pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
-    Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
+    Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
     Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;

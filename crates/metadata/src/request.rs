@@ -307,6 +307,15 @@ pub enum RefusalKind {
     ForbiddenOnCluster,
 }
 
+/// One voter's absence, as one run of another has seen it. No later absence is equal to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    pub of: BrokerId,
+    pub seen_by: shoal_base::Sender,
+    /// By that run's clock.
+    pub since: shoal_base::Moment,
+}
+
 /// The metadata quorum as one broker sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuorumStatus {

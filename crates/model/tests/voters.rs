@@ -12,6 +12,7 @@ const THREE: Voters = Voters {
     crashes: 0,
     rollbacks: 2,
     moves: 0,
+    gone: 0,
     anchors: 0,
     anchorings: 0,
     has_musters: false,
@@ -38,8 +39,14 @@ holds! {
     three_voters_survive_two_rollbacks_in_turn: THREE;
     five_voters_survive_two_rollbacks_in_turn: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
+    x3: Voters { rollbacks: 3, campaigns: 1, has_musters: true, ..THREE };
+    x5: Voters { rollbacks: 4, ..FIVE };
+    xa2: Voters { rollbacks: 2, has_musters: true, entries: 0, ..ANCHORED_FOR_GOOD };
+    five_voters_recover_from_a_blackout: BLACKOUT;
     /// Execution 4.
-    any_four_of_five_recover_from_a_blackout: BLACKOUT;
+    any_four_of_five_recover_from_a_blackout_if_the_fifth_is_gone: Voters { gone: 1, ..BLACKOUT };
+    going_on_without_any_voters_loses_nothing_while_no_disk_is_old: Voters { gone: 2, crashes: 2, rollbacks: 0, ..THREE };
+    going_on_without_one_of_five_survives_one_old_disk: Voters { gone: 1, rollbacks: 1, ..FIVE };
     three_voters_recover_from_crashes_and_a_rollback: Voters { voters: 3, campaigns: 1, crashes: 2, rollbacks: 1, ..BLACKOUT };
     two_anchors_survive_a_rollback: ANCHORED_FOR_GOOD;
     one_anchor_survives_a_rollback: ONE_ANCHOR;
@@ -110,7 +117,10 @@ needs! {
     an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
     a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
     a_lingering_candidate_adds_up_a_late_return_and_a_rollback: VotesNeedAMuster, Voters { rollbacks: 1, has_musters: true, ..MOVED };
-    two_disks_at_once_are_too_many: ForgetfulWhileSuspect, THREE;
+    what_every_disk_has_forgotten_is_lost: SomebodyRemembers, THREE;
+    two_old_disks_would_outvote_an_absent_one: EveryVoterMustAgree, FIVE;
+    two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { rollbacks: 2, has_musters: true, ..ANCHORED_FOR_GOOD };
+    both_sides_of_a_cut_would_go_on_without_the_other: AMajorityRemains, Voters { gone: 2, rollbacks: 0, ..THREE };
     a_lingering_rival_adds_up_two_rollbacks: VotesNeedAMuster, IN_TURN;
     #[ignore = "takes up to a few minutes"]
     a_lingering_leader_adds_up_two_rollbacks: AcksNeedAMuster, Voters { entries: 2, ..IN_TURN };

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Sender, or_default};
+use shoal_base::{Incarnation, Sender, or_default};
+use shoal_metadata::Absence;
 
 use crate::log::{Position, Run};
 use crate::store::Past;
@@ -87,13 +88,14 @@ pub enum Body {
     Present {
         dialed: SocketAddr,
         to: Incarnation,
-        /// The sender has a log from before this trouble, or has been a registered member all along.
-        #[serde(deserialize_with = "or_default")]
-        remembers: bool,
         /// As in a call.
         #[serde(deserialize_with = "or_default")]
         witnessed: Position,
     },
+    /// Answers a call: only these stand in the way of an election.
+    Awaiting(Vec<Absence>),
+    /// An operator's word, for the voter that has seen this absence.
+    Excuse(Absence),
     /// From a broker that is about to take over.
     AskTail {
         log_end: Position,
@@ -124,9 +126,8 @@ pub struct RaftMessage {
     pub rpc: Rpc,
     #[serde(deserialize_with = "or_default")]
     pub past: Box<Past>,
-    /// Who knows of a committed entry beyond the sender's log, and its index. So no vote comes without that word.
-    #[serde(deserialize_with = "or_default")]
-    pub unmet_witness: Option<Box<(BrokerId, u64)>>,
+    /// The absences that the sender sees while it seeks a leader, and whether it excuses each.
+    pub missed: Vec<(Absence, bool)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,9 +157,8 @@ impl Message {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
         let body = match &self.body {
             Body::Committed(run) | Body::Tail(run) => fits(run, self.news.term),
-            Body::Raft(RaftMessage { term, rpc, unmet_witness, .. }) => {
+            Body::Raft(RaftMessage { term, rpc, .. }) => {
                 (1..LARGEST_COUNT).contains(term)
-                    && unmet_witness.as_deref().is_none_or(|(_, index)| *index < LARGEST_COUNT)
                     && match rpc {
                         Rpc::Append { run, .. } => fits(run, *term),
                         Rpc::AppendRefused { hint, .. } => hint.index < LARGEST_COUNT,

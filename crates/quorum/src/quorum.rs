@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender};
 use shoal_disk::Disk;
-use shoal_metadata::{Delta, Image, QuorumStatus, Record, VoterStatus};
+use shoal_metadata::{Absence, Delta, Image, QuorumStatus, Record, VoterStatus};
 
 use crate::founding::Founding;
 use crate::log::Position;
@@ -118,6 +118,18 @@ impl Quorum {
             Stage::Failed(_) => None,
         };
         awaited.map(|awaited| format!("waiting for {awaited}"))
+    }
+
+    /// The absences that alone keep the voters from electing a controller, as each of them has seen each.
+    pub fn absences(&self) -> Vec<Absence> {
+        self.member().map(|member| member.absences(self.now)).unwrap_or_default()
+    }
+
+    /// An operator says that the voters may go on despite these. Those that have ended are ignored.
+    pub fn excuse(&mut self, now: Now, absences: &[Absence]) {
+        if let Some(member) = self.input() {
+            member.excuse(now.at, absences);
+        }
     }
 
     /// Whether our votes count in full, whoever counts them: our own synced log holds this run's committed registration.

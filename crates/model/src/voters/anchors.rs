@@ -28,7 +28,10 @@ impl Voters {
     ) -> bool {
         let anchors = || state.voters.iter().filter(|it| it.is_anchor).map(|it| &it.parts[campaign]);
         let (all, trusted) = (state.count(campaign, &agrees), state.count(campaign, &agrees_trusted));
-        let is_ordinary = trusted >= self.majority() || all >= self.voters.min(self.majority() + 1);
+        let is_ordinary = trusted >= self.majority();
+        if all >= self.everybody() {
+            return true;
+        }
 
         let are_few = self.anchors < self.majority();
         let required = match self.without {
@@ -38,16 +41,22 @@ impl Voters {
             _ => 2,
         };
         let has_required = anchors().filter(|part| agrees(part)).count() >= required;
-        let has_every_anchor = match are_few && self.keeps(Rule::FewAnchorsMustBeTrusted) {
-            true => anchors().all(&agrees_trusted),
-            false => anchors().all(&agrees),
-        };
+        let suspects = anchors().filter(|part| !agrees_trusted(part)).count();
+        let has_every_anchor = anchors().all(&agrees) && suspects <= self.suspect_anchors();
         let is_majority = all >= self.majority() || !self.keeps(Rule::AnchorsNeedAMajority);
 
         match state.campaigns[campaign].anchoring {
             Anchoring::Off => is_ordinary,
             Anchoring::Required => is_ordinary && has_required,
             Anchoring::Sufficient => is_ordinary && has_required || has_every_anchor && is_majority,
+        }
+    }
+
+    /// How many of the anchors may be suspects, if they are to suffice.
+    pub(super) fn suspect_anchors(&self) -> usize {
+        match self.without {
+            Some(Rule::FewAnchorsMustBeTrusted | Rule::OnlyOneAnchorMayBeSuspect) => self.anchors,
+            _ => usize::from(self.anchors >= self.majority()),
         }
     }
 

@@ -31,7 +31,7 @@ impl Voters {
             let places = me.log.end()..=latest;
             steps.extend(places.map(|registers_from| Step::Leave { voter, registers_from }));
         }
-        if me.parked.is_some_and(|it| it == Parked::of(me) || self.may_forget(state, voter)) {
+        if me.parked.is_some() {
             steps.push(Step::Return { voter });
         }
     }
@@ -46,7 +46,9 @@ impl Voters {
     pub(super) fn come_back(&self, state: &mut State, voter: usize) {
         let me = &mut state.voters[voter];
         let parked = me.parked.take().expect("it has left a machine");
-        me.forgetful |= parked != Parked::of(me);
+        if parked != Parked::of(me) {
+            me.forget();
+        }
         (me.term, me.vote, me.log) = (parked.term, parked.vote, parked.log);
         state.returns += 1;
         self.restart(state, voter);

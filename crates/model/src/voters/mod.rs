@@ -1,4 +1,4 @@
-//! Raft among voters of which one at a time may come back with an old or an empty disk.
+//! Raft among voters of which any number may come back with old or empty disks.
 //!
 //! There is no bag of messages. A campaign, and the reign it may become, stays in the state for good, so its
 //! requests can arrive at any time, in any order, twice or never, even after their sender has restarted. A
@@ -22,12 +22,14 @@ use steps::Step;
 /// A rule that can be switched off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A suspect's vote counts only towards a majority plus one.
+    /// A suspect's vote counts only if every voter agrees.
     SuspectVotesCountLess,
     /// So does a suspect candidate's vote for itself.
     OwnVoteIsSuspectToo,
     /// So does a suspect's acknowledgement.
     SuspectAcksCountLess,
+    /// One more than a majority is not enough for either.
+    EveryVoterMustAgree,
     /// A vote is for one incarnation of the candidate, and is not repeated for the next.
     VoteIsForAnIncarnation,
     /// A candidate ignores votes that were sent to its earlier incarnations.
@@ -46,6 +48,8 @@ pub enum Rule {
     AnchorsAreRequired,
     /// ...and if they are a majority, so that a suspect among them counts, a quorum needs two of them.
     TwoOfManyAnchorsAreRequired,
+    /// Of those, only one may have restarted.
+    OnlyOneAnchorMayBeSuspect,
     /// Anchors that are fewer than a majority suffice only while none of them has restarted...
     FewAnchorsMustBeTrusted,
     /// ...and only together with enough others to make a majority.
@@ -66,8 +70,10 @@ pub enum Rule {
     VotesNeedAMuster,
     /// ...and so do acknowledgements.
     AcksNeedAMuster,
-    /// The assumption: no disk forgets while the last that did is still suspect.
-    ForgetfulWhileSuspect,
+    /// However many are said to be gone, the rest must be a majority.
+    AMajorityRemains,
+    /// The assumption: of those who took part in an election or stored a decision, one still remembers it.
+    SomebodyRemembers,
 }
 
 /// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
@@ -83,6 +89,8 @@ pub struct Voters {
     pub rollbacks: u8,
     /// Restarts that leave a disk and its memo behind, to which the voter may return.
     pub moves: u8,
+    /// How many voters an operator may say are gone: any of them, at any time, and whether or not they are.
+    pub gone: usize,
     /// How many of the voters a leader may make anchors.
     pub anchors: usize,
     /// Entries that set or lift the anchors, on top of the other `entries`.
@@ -107,6 +115,15 @@ impl Voters {
         self.voters / 2 + 1
     }
 
+    /// How many must agree if too few of them are trusted.
+    fn everybody(&self) -> usize {
+        match self.without {
+            Some(Rule::EveryVoterMustAgree) => self.majority() + 1,
+            Some(Rule::AMajorityRemains) => self.voters - self.gone,
+            _ => self.majority().max(self.voters - self.gone),
+        }
+    }
+
     /// Every set of so many voters.
     fn sets_of(&self, size: usize) -> impl Iterator<Item = Vec<usize>> {
         let voters = self.voters;
@@ -128,7 +145,9 @@ impl Model for Voters {
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        Some(self.take(*state, step))
+        let forgets = matches!(step, Step::RollBack { .. } | Step::Return { .. });
+        let next = self.take(*state, step);
+        (!forgets || !self.keeps(Rule::SomebodyRemembers) || next.is_remembered()).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -140,7 +159,7 @@ impl Model for Voters {
             Property::always("voters apply only what was committed", |model, state: &State| {
                 state.heartbeats_are_true(model)
             }),
-            Property::always("a majority plus one can recover", |model: &Self, state| {
+            Property::always("all who are not gone can recover", |model: &Self, state| {
                 !model.tries_recovery || model.can_recover(state)
             }),
             Property::always("a majority that has forgotten nothing can recover", |model: &Self, state| {

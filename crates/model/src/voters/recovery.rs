@@ -1,4 +1,4 @@
-//! No state is a dead end: once the faults stop, any majority plus one can elect a leader and become trusted.
+//! No state is a dead end: once the faults stop, all who are not gone can elect a leader and become trusted.
 //! So can sufficient anchors, with only as many others as make a majority. And so can a bare majority of heirs.
 
 use super::Voters;
@@ -8,8 +8,7 @@ use super::steps::{Step, rank};
 
 impl Voters {
     pub(super) fn can_recover(&self, state: &State) -> bool {
-        let needed = self.voters.min(self.majority() + 1);
-        self.sets_of(needed).all(|live| self.recovers_with(*state, &live))
+        self.sets_of(self.everybody()).all(|live| self.recovers_with(*state, &live))
     }
 
     pub(super) fn heirs_can_recover(&self, state: &State) -> bool {
@@ -21,10 +20,10 @@ impl Voters {
         self.anchors > 0 || self.moves == 0 || sets.all(|live| self.recovers_with(*state, &live))
     }
 
-    /// Anchors that are a majority may all have restarted, and one may have forgotten everything.
+    /// Of anchors that are a majority, one may have restarted and forgotten everything.
     pub(super) fn anchors_can_recover(&self, state: &State) -> bool {
         let anchors = || state.voters.iter().enumerate().filter(|(_, voter)| voter.is_anchor);
-        let are_fit = self.anchors >= self.majority() || anchors().all(|(_, anchor)| anchor.trusted);
+        let are_fit = anchors().filter(|(_, anchor)| !anchor.trusted).count() <= self.suspect_anchors();
         let with_anchors = |live: &Vec<usize>| anchors().all(|(anchor, _)| live.contains(&anchor));
         let know_it = |live: &Vec<usize>| self.best_of(state, live).1 == Anchoring::Sufficient;
         let mut sets = self.sets_of(self.majority()).filter(with_anchors).filter(know_it);

@@ -40,8 +40,6 @@ pub struct Voter {
     pub registers_from: u8,
     /// Whenever the log has anchors, it is one of them.
     pub is_anchor: bool,
-    /// It lost synced writes and the cluster has not yet made up for that. No rule may read this.
-    pub forgetful: bool,
     /// The campaign that it still runs, as candidate or leader.
     pub runs: Option<u8>,
     pub parts: [Part; MAX_CAMPAIGNS],
@@ -53,6 +51,8 @@ pub struct Part {
     pub is_candidate: bool,
     pub voted: bool,
     pub voted_trusted: bool,
+    /// It has answered, and its disk has lost nothing since. No rule may read this.
+    pub remembers: bool,
     pub acked: u8,
     pub acked_trusted: u8,
     /// What the leader believes that it holds.
@@ -103,7 +103,7 @@ impl State {
             let mut voter = Voter { trusted: true, is_anchor: anchors.contains(&place), ..Voter::default() };
             if place < model.majority() {
                 (voter.term, voter.vote) = (1, Some(0));
-                voter.parts[0] = Part { voted: true, voted_trusted: true, ..Part::default() };
+                voter.parts[0] = Part { voted: true, voted_trusted: true, remembers: true, ..Part::default() };
             }
             state.voters.push(voter);
         }
@@ -137,6 +137,15 @@ impl State {
 
     pub fn count(&self, campaign: usize, counts: impl Fn(&Part) -> bool) -> usize {
         self.voters.iter().filter(|voter| counts(&voter.parts[campaign])).count()
+    }
+
+    /// Whether the last election and the last decision have left a trace on some disk.
+    pub fn is_remembered(&self) -> bool {
+        let last = self.reigns().map(|(_, reign)| reign.term).max().unwrap_or(0);
+        let mut latest = self.reigns().filter(|(_, reign)| reign.term == last);
+        let committed = self.committed_by(last);
+        latest.any(|(campaign, _)| self.count(campaign, |part| part.remembers) > 0)
+            && self.voters.iter().any(|voter| voter.log.starts_with(&committed))
     }
 
     pub fn has_one_leader_a_term(&self) -> bool {

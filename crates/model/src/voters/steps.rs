@@ -44,7 +44,7 @@ impl Voters {
                 steps.push(Step::Crash { voter });
             }
             self.possible_moves(state, voter, steps);
-            if state.rollbacks < self.rollbacks && self.may_forget(state, voter) {
+            if state.rollbacks < self.rollbacks {
                 // Any log that it could ever have held, whether or not it did.
                 for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
                     let logs = (0..=reign.log.end()).map(|end| reign.log.prefix(end));
@@ -83,11 +83,6 @@ impl Voters {
         state.is_run(campaign) && !abstains && is_free && rank(&it.log) >= rank(&me.log)
     }
 
-    pub(super) fn may_forget(&self, state: &State, voter: usize) -> bool {
-        let alone = state.voters.iter().enumerate().all(|(other, it)| other == voter || !it.forgetful);
-        alone || !self.keeps(Rule::ForgetfulWhileSuspect)
-    }
-
     pub(super) fn take(&self, mut state: State, step: Step) -> State {
         match step {
             Step::Campaign { voter, term, anchoring } => self.campaign(&mut state, voter, term, anchoring),
@@ -110,7 +105,8 @@ impl Voters {
             Step::RollBack { voter, log } => {
                 // The lowest term that fits the log, and no vote, leave it free to do the most harm.
                 let me = &mut state.voters[voter];
-                (me.term, me.vote, me.log, me.forgetful) = (rank(&log).0, None, log, true);
+                (me.term, me.vote, me.log) = (rank(&log).0, None, log);
+                me.forget();
                 state.rollbacks += 1;
                 self.restart(&mut state, voter);
                 state.voters[voter].is_heir = !self.keeps(Rule::MemosAreCompared);
@@ -149,7 +145,7 @@ impl Voters {
         me.hear_of(state.campaigns[campaign].term);
         me.vote = Some(campaign as u8);
         let part = &mut me.parts[campaign];
-        part.voted = true;
+        (part.voted, part.remembers) = (true, true);
         part.voted_trusted |=
             counts_in_full || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
 
@@ -170,6 +166,7 @@ impl Voters {
             me.log = reign.log.prefix(end);
         }
         let part = &mut me.parts[campaign];
+        part.remembers = true;
         part.matched = part.matched.max(end);
         part.acked = part.acked.max(end);
         if counts_in_full || !self.keeps(Rule::SuspectAcksCountLess) {
@@ -217,7 +214,6 @@ impl Voters {
                 me.successor = me.parked.and(me.successor.or(registration));
                 (me.is_heir, me.registers_from) = (false, 0);
             }
-            me.forgetful &= !trusted;
         }
     }
 
@@ -228,6 +224,7 @@ impl Voters {
         }
         for campaign in 0..state.campaigns.len() {
             let is_run = state.is_run(campaign);
+            let is_last = state.reigns().all(|(_, reign)| reign.term <= state.campaigns[campaign].term);
             let it = &mut state.campaigns[campaign];
             if is_run && !it.won {
                 continue;
@@ -242,6 +239,7 @@ impl Voters {
                 (part.is_candidate, part.voted, part.voted_trusted) = (false, false, false);
                 part.acked_trusted = part.acked_trusted.max(it.committed);
                 part.missed_muster &= is_run;
+                part.remembers &= it.won && is_last;
                 if !is_run || part.said_since_muster <= it.committed {
                     part.said_since_muster = 0;
                 }
@@ -268,6 +266,10 @@ impl State {
 }
 
 impl Voter {
+    pub(super) fn forget(&mut self) {
+        self.parts.iter_mut().for_each(|part| part.remembers = false);
+    }
+
     fn hear_of(&mut self, term: u8) {
         if term > self.term {
             (self.term, self.vote, self.runs) = (term, None, None);

@@ -1,22 +1,18 @@
-//! How many voters are enough, when one of them may have forgotten what it promised.
+//! How many voters are enough, when any number of them may have forgotten what they promised.
 //!
-//! A disk restored from a copy looks sound, so every voter is suspect from its start until its own synced
-//! log holds its committed registration. A set that relies on a suspect must be one larger than a
-//! majority: it then shares two voters with any earlier majority, and at most one of those has forgotten.
-//! A voter whose machine can show that its disk has lost nothing is no suspect (`heirs`).
+//! A disk restored from a snapshot looks sound, so every voter is suspect from its start until its own synced log holds
+//! its committed registration, unless its machine can show that its disk has lost nothing (`heirs`). A majority of trusted
+//! voters is enough. Without one, every voter must agree, so suspects never outvote one that is absent.
 //!
-//! Anchors get the same overlap from a bare majority. Every quorum must include some of them, so a set that
-//! has them all shares with every other quorum either two voters, or one that has not restarted.
+//! Anchors let a voter restart while others are down. Every quorum must include some of them, so a set that has them
+//! all, with fewer suspects than that among them, shares a trusted voter with every other quorum.
 //!
-//! All of this allows for one forgetful disk at a time, so answers must not add up over a time in which several could
-//! forget in turn. Those of trusted voters may be of any age if they are enough by themselves. Otherwise only runs count
-//! that were all alive at one moment, and have answered since: for a candidate the start of its ballot, and for a leader
-//! the first heartbeat after it last met a new run.
+//! Answers must not add up over a time in which disks could forget in turn. Those of trusted voters may be of any age if
+//! they are enough by themselves. Otherwise only runs count that were all alive at one moment, and have answered since:
+//! for a candidate the start of its ballot, and for a leader the first heartbeat after it last met a new run.
 //!
-//! A voter whose disk was empty or damaged knows that it has forgotten, so an election need not rest on that allowance
-//! twice: it counts at most one such voter, unless every voter agrees.
-//! Even then the voters may be outdated, which is why `member/roll_call.rs` asks everybody else too. A disk that knows
-//! itself for a copy may be a backup, and shares that one place, but needs no roll call.
+//! Once an operator has said that all who are missing are gone (`absences`), a suspect that knows of no loss is believed.
+//! That is plain Raft, which is safe while no disk has gone back.
 
 use shoal_base::BrokerId;
 use smallvec::SmallVec;
@@ -27,89 +23,82 @@ pub fn majority_of(voters: usize) -> usize {
     voters / 2 + 1
 }
 
-/// `agreeing` has each voter that agrees, and whether it is trusted.
-pub fn is_enough(
-    voters: usize,
-    anchors: &Anchors,
-    agreeing: impl IntoIterator<Item = (BrokerId, bool)>,
-) -> bool {
-    let agreeing: SmallVec<[_; 5]> = agreeing.into_iter().collect();
-    let is_ordinary = is_enough_without_anchors(voters, agreeing.iter().map(|&(_, trusted)| trusted));
-
-    let are_many = anchors.ids().len() >= majority_of(voters);
-    let agreeing_anchors = || agreeing.iter().filter(|(id, _)| anchors.ids().contains(id));
-    let has_required = agreeing_anchors().count() >= if are_many { 2 } else { 1 };
-    let believed = agreeing_anchors().filter(|(_, trusted)| are_many || *trusted).count();
-    let has_all = believed == anchors.ids().len() && agreeing.len() >= majority_of(voters);
-
-    match anchors {
-        Anchors::None => is_ordinary,
-        Anchors::Required(_) => is_ordinary && has_required,
-        Anchors::Sufficient(_) => has_all || (is_ordinary && has_required),
-    }
-}
-
+/// A voter that agrees, to a candidate or to an entry.
 #[derive(Clone, Copy)]
 pub struct Vote {
     pub from: BrokerId,
     pub trusted: bool,
-    pub blank: bool,
+    /// It has had a log, and came back with none or a damaged one.
+    pub is_emptied: bool,
     pub is_copy: bool,
 }
 
 impl Vote {
-    pub fn may_have_forgotten(&self) -> bool {
-        self.blank || self.is_copy && !self.trusted
+    pub fn seems_whole(&self) -> bool {
+        self.trusted || !self.is_emptied && !self.is_copy
     }
 }
 
-/// However many disks were empty, the winner holds every committed entry that a voter with its own disk holds.
-pub fn can_elect(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
-    let is_unanimous = votes.len() == voters;
-    let all = votes.iter().map(|vote| (vote.from, vote.trusted));
-    is_unanimous && is_enough(voters, anchors, all) || can_elect_with_one_blank(voters, anchors, votes)
+#[derive(Clone, Copy)]
+pub struct Electorate<'a> {
+    pub voters: &'a [BrokerId],
+    pub anchors: &'a Anchors,
+    pub gone: &'a [BrokerId],
 }
 
-pub fn can_elect_with_one_blank(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
-    let is_doubtful =
-        |vote: &Vote| if votes.len() == voters { vote.blank } else { vote.may_have_forgotten() };
-    // If `spared` is not doubtful, no doubtful vote counts.
-    votes.iter().any(|spared| {
-        let counted = votes.iter().filter(|vote| !is_doubtful(vote) || vote.from == spared.from);
-        is_enough(voters, anchors, counted.map(|vote| (vote.from, vote.trusted)))
-    })
-}
+impl Electorate<'_> {
+    pub fn is_enough(&self, votes: &[Vote]) -> bool {
+        let is_accounted_for = |id| self.gone.contains(id) || votes.iter().any(|vote| vote.from == *id);
+        let trusted: fn(&Vote) -> bool = |vote| vote.trusted;
+        votes.len() == self.voters.len().max(1)
+            || self.is_majority(votes, trusted) && self.anchors_among(votes, |_| true) >= self.required_anchors()
+            || self.rests_on_anchors(votes, trusted)
+            || self.voters.iter().all(is_accounted_for)
+                && (self.is_majority(votes, Vote::seems_whole) || self.rests_on_anchors(votes, Vote::seems_whole))
+    }
 
-/// Whether a missing voter may hold an entry that several of these have forgotten. Anchors stand in for the missing.
-pub fn rests_on_restarted(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
-    let trusted = votes.iter().filter(|vote| vote.trusted).count();
-    votes.len() < voters && trusted < majority_of(voters) && !matches!(anchors, Anchors::Sufficient(_))
-}
+    /// An emptied voter has copied its state from the others, so it cannot tell whether they are still the voters. Of a
+    /// majority that has kept its disks, one would know of the change. So would either of two voters (`seating`).
+    pub fn can_elect(&self, votes: &[Vote]) -> bool {
+        let emptied = votes.iter().filter(|vote| vote.is_emptied).count();
+        self.is_enough(votes) && (emptied <= 1 || self.is_majority(votes, |vote| !vote.is_emptied) || self.rests_on_anchors(votes, |vote| vote.trusted))
+    }
 
-fn is_enough_without_anchors(voters: usize, trusted: impl Iterator<Item = bool>) -> bool {
-    let (all, sure) = trusted.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(it)));
-    let majority = majority_of(voters);
-    sure >= majority || all >= voters.clamp(1, majority + 1)
-}
+    /// The highest index that enough voters hold, given how far each does.
+    pub fn held_by_enough(&self, held: &[(Vote, u64)]) -> u64 {
+        let holders = |index| -> SmallVec<[_; 6]> {
+            held.iter().filter(|(_, held)| *held >= index).map(|(vote, _)| *vote).collect()
+        };
+        held.iter().map(|(_, index)| *index).filter(|index| self.is_enough(&holders(*index))).max().unwrap_or(0)
+    }
 
-/// The highest index that enough voters hold, given each voter's `(id, index, trusted)`.
-pub fn held_by_enough(anchors: &Anchors, voters: &[(BrokerId, u64, bool)]) -> u64 {
-    let holders = |index| {
-        let holders = voters.iter().filter(move |(_, held, _)| *held >= index);
-        holders.map(|&(id, _, trusted)| (id, trusted))
-    };
-    let indexes = voters.iter().map(|(_, held, _)| *held);
-    indexes.filter(|index| is_enough(voters.len(), anchors, holders(*index))).max().unwrap_or(0)
+    fn is_majority(&self, votes: &[Vote], counts: fn(&Vote) -> bool) -> bool {
+        votes.iter().filter(|vote| counts(vote)).count() >= majority_of(self.voters.len())
+    }
+
+    fn anchors_among(&self, votes: &[Vote], counts: fn(&Vote) -> bool) -> usize {
+        votes.iter().filter(|vote| counts(vote) && self.anchors.ids().contains(&vote.from)).count()
+    }
+
+    fn required_anchors(&self) -> usize {
+        match self.anchors.ids().len() {
+            0 => 0,
+            few if few < majority_of(self.voters.len()) => 1,
+            _ => 2,
+        }
+    }
+
+    fn rests_on_anchors(&self, votes: &[Vote], is_believed: fn(&Vote) -> bool) -> bool {
+        let Anchors::Sufficient(ids) = self.anchors else { return false };
+        self.is_majority(votes, |_| true)
+            && self.anchors_among(votes, |_| true) == ids.len()
+            && self.anchors_among(votes, is_believed) + self.required_anchors() > ids.len()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// A letter is a voter that agrees: a capital if it is trusted, and a small one if it is suspect.
-    fn suffice(voters: usize, anchors: &Anchors, agreeing: &str) -> bool {
-        is_enough(voters, anchors, agreeing.chars().map(|letter| (id(letter), letter.is_uppercase())))
-    }
 
     fn id(letter: char) -> BrokerId {
         BrokerId(letter.to_ascii_uppercase() as i32)
@@ -119,43 +108,57 @@ mod tests {
         letters.chars().map(id).collect()
     }
 
+    /// A letter is a voter that agrees: a capital if it is trusted, and a small one if it is suspect.
+    fn votes(agreeing: &str, emptied: &str) -> Vec<Vote> {
+        let vote = |it: char| Vote { from: id(it), trusted: it.is_uppercase(), is_emptied: emptied.contains(it), is_copy: false };
+        agreeing.chars().map(vote).collect()
+    }
+
+    fn elect(voters: usize, anchors: &Anchors, agreeing: &str, emptied: &str, gone: &str) -> bool {
+        Electorate { voters: &ids(&"ABCDE"[..voters]), anchors, gone: &ids(gone) }.can_elect(&votes(agreeing, emptied))
+    }
+
+    fn suffice(voters: usize, anchors: &Anchors, agreeing: &str) -> bool {
+        elect(voters, anchors, agreeing, "", "")
+    }
+
     #[test]
-    fn a_suspect_counts_only_towards_one_more_than_a_majority() {
+    fn without_a_trusted_majority_every_voter_must_agree() {
         let none = &Anchors::None;
-        assert!(suffice(5, none, "ABC"));
-        assert!(!suffice(5, none, "ABc"));
-        assert!(suffice(5, none, "abcd"));
-        assert!(!suffice(3, none, "Ab"));
-        assert!(suffice(3, none, "abc"));
-        assert!(suffice(1, none, "a"));
-        let held = [('A', 9, true), ('B', 9, true), ('C', 9, false), ('D', 7, false), ('E', 2, true)];
-        assert_eq!(held_by_enough(none, &held.map(|(voter, index, trusted)| (id(voter), index, trusted))), 7);
+        assert!(suffice(5, none, "ABC") && suffice(5, none, "abcde"));
+        assert!(!suffice(5, none, "ABc") && !suffice(5, none, "ABcd"));
+        assert!(!suffice(3, none, "Ab") && suffice(3, none, "abc") && suffice(1, none, "a"));
+        let held = Vec::from_iter(votes("ABcdE", "").into_iter().zip([9, 9, 9, 7, 2]));
+        let held_without = |gone| Electorate { voters: &ids("ABCDE"), anchors: none, gone }.held_by_enough(&held);
+        assert_eq!((held_without(&[]), held_without(&[id('E')])), (2, 7));
     }
 
     #[test]
-    fn a_second_blank_vote_counts_only_if_every_voter_agrees() {
-        let elect = |anchors: &Anchors, agreeing: &str, blank: &str| {
-            let vote = |it| Vote {
-                from: id(it),
-                trusted: it.is_uppercase(),
-                blank: blank.contains(it),
-                is_copy: false,
-            };
-            can_elect(5, anchors, &Vec::from_iter(agreeing.chars().map(vote)))
-        };
-        let (none, anchors) = (&Anchors::None, &Anchors::Sufficient(ids("ABC")));
-        assert!(elect(none, "abcd", "a") && !elect(none, "abcd", "ab") && !elect(none, "abCD", "ab"));
-        assert!(elect(none, "abcde", "abcd") && elect(none, "CDE", ""));
-        assert!(elect(anchors, "abc", "a") && elect(anchors, "dabc", "da") && !elect(anchors, "abc", "ab"));
+    fn all_who_are_not_gone_must_agree_and_a_majority_must_seem_whole() {
+        let (none, anchors) = (&Anchors::None, &Anchors::Sufficient(ids("AB")));
+        assert!(elect(5, none, "abcd", "", "E") && elect(5, none, "abc", "", "DE") && elect(3, none, "ab", "", "C"));
+        assert!(!elect(5, none, "abc", "", "E") && !elect(5, none, "AB", "", "CDE"));
+        assert!(elect(5, none, "abcd", "a", "E") && !elect(5, none, "abCD", "ab", "E"));
+        assert!(!elect(3, none, "ab", "a", "C") && elect(3, anchors, "ab", "a", "C"));
+        assert!(elect(3, anchors, "BC", "", "A") && !elect(3, anchors, "ab", "ab", "C"));
     }
 
     #[test]
-    fn anchors_that_are_a_majority_suffice_whoever_has_restarted_and_two_are_required() {
+    fn several_emptied_voters_elect_only_beside_a_majority_that_kept_its_disks() {
+        let none = &Anchors::None;
+        assert!(elect(5, none, "abcde", "ab", "") && !elect(5, none, "abcDE", "abc", ""));
+        assert!(elect(3, none, "abc", "a", "") && !elect(3, none, "abC", "ab", ""));
+        assert!(elect(2, none, "ab", "a", "") && !elect(4, none, "abcd", "ab", ""));
+        assert!(elect(5, &Anchors::Sufficient(ids("ABC")), "aBCde", "ade", ""));
+    }
+
+    #[test]
+    fn anchors_that_are_a_majority_suffice_though_one_has_restarted_and_two_are_required() {
         let (required, sufficient) = (&Anchors::Required(ids("ABC")), &Anchors::Sufficient(ids("ABC")));
-        assert!(suffice(5, sufficient, "abc") && !suffice(5, required, "abc"));
+        assert!(suffice(5, sufficient, "ABc") && !suffice(5, required, "ABc"));
         for anchors in [required, sufficient] {
-            assert!(suffice(5, anchors, "ABD") && suffice(5, anchors, "bcde"));
-            assert!(!suffice(5, anchors, "ADE") && !suffice(5, anchors, "AbD"));
+            assert!(suffice(5, anchors, "ABD") && suffice(5, anchors, "AbDE") && suffice(5, anchors, "abcde"));
+            assert!(!suffice(5, anchors, "ADE") && !suffice(5, anchors, "AbD") && !suffice(5, anchors, "Abc"));
         }
     }
 
@@ -164,7 +167,7 @@ mod tests {
         let (required, sufficient) = (&Anchors::Required(ids("AB")), &Anchors::Sufficient(ids("AB")));
         assert!(suffice(5, sufficient, "ABc") && !suffice(5, required, "ABc"));
         for anchors in [required, sufficient] {
-            assert!(suffice(5, anchors, "ADE") && suffice(5, anchors, "bcde"));
+            assert!(suffice(5, anchors, "ADE") && suffice(5, anchors, "abcde"));
             assert!(!suffice(5, anchors, "CDE") && !suffice(5, anchors, "AbC") && !suffice(5, anchors, "AB"));
         }
     }

@@ -21,15 +21,14 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;
-use super::counting::{Vote, can_elect, can_elect_with_one_blank, is_enough, rests_on_restarted};
+use super::counting::Vote;
 use super::translate::raft_id;
-use crate::listed;
 use crate::log::Position;
 use crate::message::Rpc;
-use crate::state::{Anchors, State};
+use crate::state::State;
 
 /// Of a leader, before the first in rank stands.
-const SILENCE: Duration = Duration::from_millis(1000);
+pub const SILENCE: Duration = Duration::from_millis(1000);
 /// The same for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
 const SILENCE_OF_A_SUCCESSOR: Duration = Duration::from_millis(3000);
 const SETTLING_IN: Duration = Duration::from_secs(10);
@@ -51,10 +50,6 @@ const BACKING: Duration = Duration::from_millis(4);
 /// A heartbeat that comes this soon after the evidence may have been sent before the leader died.
 const LAST_WORDS: Duration = Duration::from_millis(150);
 
-/// After a blackout, voters start a moment apart. For this long a run does not win on the word of restarted voters
-/// while another is missing. If several of their disks are old, that saves the decisions which the other holds.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
-
 /// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
 const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
@@ -65,8 +60,6 @@ const VOTES_LAST: Duration = Duration::from_secs(10);
 const MOST_TERMS_SKIPPED: u64 = 1000;
 
 pub struct Election {
-    /// When this run began.
-    started: Moment,
     term_began: Moment,
     /// Of this term.
     leader: Option<Sender>,
@@ -113,7 +106,6 @@ pub struct Trial {
 impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
-            started: now,
             term_began: now,
             leader: None,
             loyal_until: now,
@@ -355,6 +347,7 @@ impl Consensus {
         if now < self.may_stand_at() || self.leadership.is_some() {
             return;
         }
+        self.absences.seek(now);
         let hurried = self.election.is_hurried(now);
         self.election.stand_at =
             now + self.election.jittered(if hurried { HURRIED_RETRY } else { CALM_RETRY });
@@ -375,21 +368,14 @@ impl Consensus {
             self.election.votes.retain(|_, vote| vote.trusted);
         }
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
-        let has_waited = now - self.election.started >= WAIT_FOR_ALL
-            || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);
-        let suffice = |counts: &dyn Fn(&Vote) -> bool| {
-            let votes = Vec::from_iter(votes.iter().copied().filter(counts));
-            match self.is_roll_complete {
-                true => can_elect(self.voters.len(), &self.anchors, &votes),
-                false => can_elect_with_one_blank(self.voters.len(), &self.anchors, &votes),
-            }
+        let gone = self.gone();
+        let suffice = |gone, counts: &dyn Fn(&Vote) -> bool| {
+            self.electorate(gone).can_elect(&Vec::from_iter(votes.iter().copied().filter(counts)))
         };
-        // Once every voter agrees, there is nobody left to wait for.
-        let may_count_suspects = self.unmet_witness().is_none() || votes.len() == self.voters.len();
-        let needs_suspects = !suffice(&|vote| vote.trusted);
-        let has_votes = !needs_suspects
-            || may_count_suspects && suffice(&|vote| trial || !self.election.latecomers.contains(&vote.from));
-        if !(has_votes && has_waited && (trial || self.writer.is_clean())) {
+        let needs_suspects = !suffice(&[], &|vote| vote.trusted);
+        let has_votes =
+            !needs_suspects || suffice(&gone, &|vote| trial || !self.election.latecomers.contains(&vote.from));
+        if !(has_votes && (trial || self.writer.is_clean())) {
             return;
         }
         let has_history = state.image.brokers().next().is_some();
@@ -404,66 +390,5 @@ impl Consensus {
         for voter in mem::take(&mut self.election.votes).into_keys() {
             self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
         }
-    }
-
-    /// What a vote of this voter would be worth now.
-    fn vote_of(&self, from: BrokerId) -> Vote {
-        let blank = match from == self.me.id {
-            true => self.is_blank(),
-            false => self.peers.get(&from).is_some_and(|peer| peer.blank),
-        };
-        Vote {
-            from,
-            trusted: self.trusts(from),
-            blank,
-            is_copy: self.past_of(from).is_some_and(|it| it.is_copy),
-        }
-    }
-
-    /// Whether more than one voter is blank on a disk that is not its first.
-    pub fn have_several_lost_their_disks(&self) -> bool {
-        let has_lost =
-            |id: &&BrokerId| self.vote_of(**id).blank && self.past_of(**id).is_some_and(|it| !it.is_first);
-        self.voters.iter().filter(has_lost).count() > 1
-    }
-
-    pub fn has_several_blank_voters(&self) -> bool {
-        self.is_voter() && self.voters.iter().filter(|id| self.vote_of(**id).blank).count() > 1
-    }
-
-    /// Why this voter sees no election succeed. `None` if enough voters answer.
-    pub fn obstacle(&self, now: Moment) -> Option<String> {
-        let is_near = |id: &BrokerId| {
-            *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
-        };
-        let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
-        let are_enough =
-            |anchors| is_enough(self.voters.len(), anchors, near.iter().map(|id| (*id, self.trusts(*id))));
-        let votes = Vec::from_iter(near.iter().map(|id| self.vote_of(*id)));
-        if can_elect(self.voters.len(), &self.anchors, &votes) {
-            return None;
-        }
-        let why = if are_enough(&self.anchors) {
-            let blank = listed(votes.iter().filter(|vote| vote.may_have_forgotten()).map(|vote| vote.from));
-            format!(
-                "some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones"
-            )
-        } else if are_enough(&Anchors::None) {
-            let anchors = listed(self.anchors.ids());
-            format!("the quorum has rested on voters {anchors} since the others went down")
-        } else if near.len() > self.voters.len() / 2 {
-            let suspects = listed(near.iter().filter(|id| !self.trusts(**id)));
-            format!(
-                "some that answer ({suspects}) have restarted, and too few others can vouch for their disks"
-            )
-        } else {
-            format!("only {} of {} voters answer", near.len(), self.voters.len())
-        };
-        Some(format!(
-            "voters {} to return, because {why}; if they never will, restart one surviving voter with \
-             --take-over {}, which loses any decision that only the missing ones hold",
-            listed(missing),
-            self.raft.term,
-        ))
     }
 }

@@ -7,7 +7,7 @@ use raft::{Progress, eraftpb};
 use shoal_base::{BrokerId, Moment};
 
 use super::anchoring::Knocks;
-use super::counting::{held_by_enough, is_enough};
+use super::counting::{Electorate, Vote};
 use super::seating::Seating;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
@@ -130,12 +130,12 @@ impl Consensus {
     /// The highest index or round that enough have reached: of the trusted, or of those who have answered the muster.
     fn reached_by_enough(&self, voters: &[BrokerId], reached: impl Fn(BrokerId) -> u64) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
-        let among = |counts: &dyn Fn(BrokerId) -> bool| {
-            let word_of = |&id| (id, if counts(id) { reached(id) } else { 0 }, self.trusts(id));
-            held_by_enough(&self.anchors, &Vec::from_iter(voters.iter().map(word_of)))
+        let among = |gone, counts: &dyn Fn(BrokerId) -> bool| {
+            let held = voters.iter().filter(|id| counts(**id)).map(|&id| (self.vote_of(id), reached(id)));
+            Electorate { voters, ..self.electorate(gone) }.held_by_enough(&Vec::from_iter(held))
         };
-        among(&|id| self.trusts(id))
-            .max(among(&|id| self.round_heard_by(leadership, id) >= leadership.muster))
+        among(&[], &|id| self.trusts(id))
+            .max(among(&self.gone(), &|id| self.round_heard_by(leadership, id) >= leadership.muster))
     }
 
     pub(super) fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
@@ -149,10 +149,18 @@ impl Consensus {
         voters: &[BrokerId],
         within: Duration,
     ) -> bool {
-        let Some(leadership) = &self.leadership else { return false };
-        let present =
-            voters.iter().filter(|id| **id == self.me.id || leadership.has_heard(now, **id, within));
-        is_enough(voters.len(), anchors, present.map(|id| (*id, self.trusts(*id))))
+        Electorate { voters, anchors, gone: &self.gone() }.is_enough(&self.followers(now, voters, within))
+    }
+
+    pub(super) fn needs_no_excuses(&self, now: Moment) -> bool {
+        self.electorate(&[]).is_enough(&self.followers(now, &self.voters, LATELY))
+    }
+
+    /// Those of these voters that have answered us lately, with ourselves. None unless we lead.
+    fn followers(&self, now: Moment, voters: &[BrokerId], within: Duration) -> Vec<Vote> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let follows = |id: &&BrokerId| **id == self.me.id || leadership.has_heard(now, **id, within);
+        voters.iter().filter(follows).map(|id| self.vote_of(*id)).collect()
     }
 
     /// Whether this voter is ourselves, or has just answered us as its leader.

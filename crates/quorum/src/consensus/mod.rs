@@ -2,11 +2,12 @@
 //!
 //! Three things are ours. Time: the library is never ticked, so its unseeded timeouts are never read
 //! (`election`, `leading`). Counting: votes reach it only once they are enough, and its commit index is held
-//! back to what enough voters have (`counting`, `anchoring`). And runs: whatever we believe of a peer's log
+//! back to what enough voters have (`counting`, `anchoring`, `absences`). And runs: whatever we believe of a peer's log
 //! belongs to one incarnation of that peer.
 //!
 //! Every broker has an instance. On one that is not a voter it only holds committed entries (`learning`).
 
+mod absences;
 mod anchoring;
 mod counting;
 mod election;
@@ -23,8 +24,11 @@ use std::time::Duration;
 
 use raft::{Raft, StateRole};
 use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
+use shoal_metadata::Absence;
 
-use self::counting::Vote;
+use self::absences::Absences;
+pub use self::absences::advise_going_on;
+use self::counting::{Electorate, Vote};
 use self::election::{Election, Trial};
 use self::heirs::Runs;
 use self::leading::Leadership;
@@ -62,8 +66,7 @@ pub struct Consensus {
     runs: Runs,
     /// As of an end that the log has had.
     runs_at_end: Option<(Position, Runs)>,
-    /// Whether everybody that we know of has said that it knows of nothing newer, or need not be asked.
-    is_roll_complete: bool,
+    absences: Absences,
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
@@ -83,6 +86,7 @@ struct Peer {
     blank: bool,
     willing: bool,
     past: Past,
+    missed: Vec<(Absence, bool)>,
     /// It has led with a log that contradicts what we know to be committed, so it neither leads us nor counts for us.
     has_other_history: bool,
 }
@@ -105,7 +109,7 @@ impl Consensus {
             had_later_voters,
             runs: Runs::of(&state),
             runs_at_end: None,
-            is_roll_complete: false,
+            absences: Absences::default(),
             witnessed: None,
             aside: false,
             election: Election::new(seed, now),
@@ -159,6 +163,25 @@ impl Consensus {
         }
     }
 
+    /// What a vote of this voter would be worth now.
+    fn vote_of(&self, from: BrokerId) -> Vote {
+        let blank = match from == self.me.id {
+            true => self.is_blank(),
+            false => self.peers.get(&from).is_some_and(|peer| peer.blank),
+        };
+        let past = self.past_of(from);
+        Vote {
+            from,
+            trusted: self.trusts(from),
+            is_emptied: blank && past.is_some_and(|it| !it.is_first),
+            is_copy: past.is_some_and(|it| it.is_copy),
+        }
+    }
+
+    fn electorate<'a>(&'a self, gone: &'a [BrokerId]) -> Electorate<'a> {
+        Electorate { voters: &self.voters, anchors: &self.anchors, gone }
+    }
+
     /// Whether our log says nothing of what this voter once acknowledged. Our registration ends that, since it
     /// comes after all that was committed before this run.
     pub fn is_blank(&self) -> bool {
@@ -173,10 +196,6 @@ impl Consensus {
     /// An operator has said that our log is all that there is.
     pub fn give_up_forgotten(&mut self) {
         self.began_blank = false;
-    }
-
-    pub fn note_roll(&mut self, is_complete: bool) {
-        self.is_roll_complete = is_complete;
     }
 
     pub fn note_witness(&mut self, who: BrokerId, index: u64) {
@@ -226,6 +245,7 @@ impl Consensus {
             blank: false,
             willing: false,
             past: Past::default(),
+            missed: Vec::new(),
             has_other_history: false,
         };
         self.peers.insert(from.id, peer);
@@ -238,10 +258,7 @@ impl Consensus {
 
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
-        let RaftMessage { to, trusted, blank, willing, term, rpc, past, unmet_witness } = message;
-        if let Some(&(who, index)) = unmet_witness.as_deref() {
-            self.note_witness(who, index);
-        }
+        let RaftMessage { to, trusted, blank, willing, term, rpc, past, missed } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let contradicts =
             matches!(&rpc, Rpc::Append { run, .. } if term >= self.raft.term && self.is_contradicted_by(run));
@@ -255,8 +272,9 @@ impl Consensus {
         peer.trusted |= trusted;
         peer.blank = blank;
         peer.willing = willing;
-        let is_copy = past.is_copy;
         peer.past = *past;
+        let misses_nobody = missed.is_empty();
+        peer.missed = missed;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
@@ -267,7 +285,7 @@ impl Consensus {
             Rpc::Vote { trial, granted: true } => self.count_vote(
                 term,
                 trial,
-                Vote { from: from.id, trusted: trusted || self.is_heir(from.id), blank, is_copy },
+                Vote { trusted: trusted || self.is_heir(from.id), ..self.vote_of(from.id) },
             ),
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.
@@ -278,6 +296,9 @@ impl Consensus {
                 if self.raft.leader_id == raft_id(from.id) && self.raft.term == term {
                     self.leaders_commit = self.leaders_commit.max(commit);
                     self.follow(now, from);
+                    if misses_nobody {
+                        self.absences = Absences::default();
+                    }
                 }
             }
             Rpc::Appended { .. } | Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard { .. } => {
@@ -301,6 +322,7 @@ impl Consensus {
     pub fn poll(&mut self, now: Moment, state: &State) {
         self.begin_line();
         self.review_runs(now, state);
+        self.review_absences(now, state.image.settings().gone_after);
         if self.is_voter() && self.leadership.is_none() {
             self.poll_election(now, state);
         }
@@ -408,7 +430,7 @@ impl Consensus {
             term: message.term,
             rpc,
             past: self.past.clone().into(),
-            unmet_witness: self.unmet_witness().map(Box::new),
+            missed: self.missed(now),
         };
         self.outbox.push((ticket, to, ours));
     }

@@ -1,5 +1,6 @@
 //! A broker that knows its cluster: it applies what is committed, and passes events between the parts.
 
+mod going_on;
 mod roll_call;
 mod take_over;
 mod witness;
@@ -10,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
-use shoal_metadata::Delta;
+use shoal_metadata::{Absence, Delta};
 
 use self::take_over::TakeOver;
 use self::witness::Witness;
@@ -41,8 +42,8 @@ pub struct Member {
     is_restart: bool,
     /// The addresses that have answered our roll call.
     present: BTreeSet<SocketAddr>,
-    /// The brokers among those that remember anything.
-    witnesses: BTreeSet<BrokerId>,
+    /// What a voter last said stands in the way of an election, and when.
+    awaited: (Vec<Absence>, Moment),
     /// The brokers that only the end of the log named at the start, until this run has registered.
     once_known: BTreeSet<SocketAddr>,
     /// The names of the join list that have no address yet.
@@ -72,7 +73,7 @@ impl Member {
             has_had_controller: false,
             is_restart,
             present: BTreeSet::new(),
-            witnesses: BTreeSet::new(),
+            awaited: (Vec::new(), now),
             once_known: BTreeSet::new(),
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
@@ -104,7 +105,8 @@ impl Member {
             let contacts = listed(&self.consensus.writer.identity().contacts);
             Some(format!("a member of cluster {} to answer at {contacts}", self.state.image.cluster))
         } else {
-            Some(format!("word of a controller from the voters (brokers {})", listed(self.state.voter_ids())))
+            let (voters, whom) = (listed(self.state.voter_ids()), self.awaited_by_voters(now).unwrap_or_default());
+            Some(format!("word of a controller from the voters (brokers {voters}){whom}"))
         }
     }
 
@@ -140,7 +142,7 @@ impl Member {
     pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
         if from.address == self.me.address {
             if let Body::RollCall { dialed, .. } = body {
-                self.handle_present(from, *dialed, News::default(), false);
+                self.handle_present(from, *dialed, News::default());
             }
             return Ok(());
         }
@@ -175,21 +177,23 @@ impl Member {
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { witnessed, .. } => {
                 self.hear_witness(from.id, witnessed);
-                self.outbox.push((from.address, Body::Beacon));
+                self.outbox.push((from.address, self.answer_call(now)));
                 // A broker that has moved can be asked only where it calls from.
                 let on_record = self.state.address_of(from.id);
                 self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
             }
             Body::RollCall { dialed, by } => {
-                let (remembers, witnessed) = (self.remembers(), self.witness.knows);
-                self.outbox.push((from.address, Body::Present { dialed, to: by, remembers, witnessed }))
+                let witnessed = self.witness.knows;
+                self.outbox.push((from.address, Body::Present { dialed, to: by, witnessed }))
             }
-            Body::Present { dialed, to, remembers, witnessed } if to == self.me.incarnation => {
+            Body::Present { dialed, to, witnessed } if to == self.me.incarnation => {
                 self.hear_witness(from.id, witnessed);
                 self.note_answer(now, from, news);
-                self.handle_present(from, dialed, news, remembers)
+                self.handle_present(from, dialed, news)
             }
             Body::Present { .. } => {}
+            Body::Awaiting(absences) => self.awaited = (absences, now),
+            Body::Excuse(absence) => self.consensus.excuse(now, absence),
             Body::AskTail { log_end } => self.offer_tail(from, log_end),
             Body::Tail(run) => self.handle_tail(now, run),
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
@@ -405,7 +409,7 @@ impl Member {
         self.calling.remind(now, state, witnessed, outbox);
         consensus.invite(now, state, outbox);
         if has_asked {
-            self.call_roll(self.awaited());
+            self.call_roll(self.absent());
         }
     }
 

@@ -1,11 +1,7 @@
 //! An election that rests on one voter's own word first hears from everybody that this voter knows of.
 //!
-//! Its disk may date from before the voters changed. A restarted only voter needs nobody's vote, and blank voters have
-//! copied their state from whoever asks for theirs, so nothing else would stop it. Whoever has been seated since has
-//! that entry on disk, and so never answers that it knows of nothing newer.
-//!
-//! But a disk knows nothing of a voter that joined after it went down. So voters that have lost their disks are not led
-//! by one disk's word alone: a second broker must remember something, or an operator must take over.
+//! Its disk may date from before the voters changed. A restarted only voter needs nobody's vote, so nothing else would
+//! stop it. Whoever has been seated since has that entry on disk, and so never answers that it knows of nothing newer.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -22,13 +18,8 @@ impl Member {
         matches!(self.state.voters[..], [seat] if seat.id == self.me.id)
     }
 
-    /// Founders are blank too, but until a broker has registered there is nothing that they could lose.
     fn is_in_doubt(&self) -> bool {
-        let is_unvouched = match self.is_only_voter() {
-            true => self.is_restart && !self.consensus.is_trusted(),
-            false => self.consensus.has_several_blank_voters() && self.state.image.brokers().next().is_some(),
-        };
-        is_unvouched && self.consensus.leading().is_none()
+        self.is_only_voter() && self.is_restart && !self.consensus.is_trusted() && self.consensus.leading().is_none()
     }
 
     /// A voter learns that an entry has committed only after it has stored it, so the last broker that joined may be
@@ -67,22 +58,6 @@ impl Member {
     pub(super) fn is_roll_complete(&self) -> bool {
         self.absent().is_empty()
             && (self.unresolved.is_empty() && self.consensus.unmet_witness().is_none() || !self.is_in_doubt())
-            && !self.lacks_witness()
-    }
-
-    pub(super) fn remembers(&self) -> bool {
-        !self.consensus.is_blank() || self.state.image.is_current(self.me.id, self.me.incarnation)
-    }
-
-    fn lacks_witness(&self) -> bool {
-        self.is_in_doubt()
-            && self.consensus.have_several_lost_their_disks()
-            && self.witnesses.len() + usize::from(self.remembers()) < 2
-    }
-
-    /// Whom to ask again. One that has answered may yet come back with its own disk.
-    pub(super) fn awaited(&self) -> BTreeSet<SocketAddr> {
-        if self.lacks_witness() { self.known().collect() } else { self.absent() }
     }
 
     /// An answer is good only for the doubt in which it was asked for.
@@ -92,9 +67,7 @@ impl Member {
         }
         if !self.is_in_doubt() {
             self.present.clear();
-            self.witnesses.clear();
         }
-        self.consensus.note_roll(self.is_roll_complete());
     }
 
     pub(super) fn call_roll(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
@@ -103,13 +76,12 @@ impl Member {
     }
 
     /// An answer counts only if its sender has nothing to tell us. It may have moved since our folder named it.
-    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News, remembers: bool) {
+    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News) {
         let knows_more = news.applied > self.state.index()
             || news.pulse.is_some_and(|(pulse, _)| pulse.controller.address != self.me.address);
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
         if !knows_more {
             self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
-            self.witnesses.extend(remembers.then_some(from.id));
         }
     }
 
@@ -126,24 +98,11 @@ impl Member {
         if self.is_roll_complete() {
             return None;
         }
-        if self.absent().is_empty() && self.lacks_witness() {
-            return Some(format!(
-                "a second broker with its own metadata, because several voters came back with empty or damaged folders, \
-                 and one disk cannot tell what was decided without it; mount their disks again, or start any broker that \
-                 has replaced one of them. If there is none, restart the broker that kept its disk with --take-over {term}, \
-                 which loses any decision that it has missed"
-            ));
-        }
         let absent = listed(self.absent().iter().map(SocketAddr::to_string).chain(self.unresolved.clone()));
-        let why = match self.is_only_voter() {
-            true => "this broker is the only voter by a disk that may be old",
-            false => {
-                "several voters came back with empty or damaged metadata, and the rest may be out of date"
-            }
-        };
         Some(format!(
-            "an answer from {absent}, because {why}; if they never will answer, take them off --join, or else \
-             restart this broker with --take-over {term}, which loses any decision that only the missing ones hold"
+            "an answer from {absent}, because this broker is the only voter by a disk that may be old; if they never will \
+             answer, take them off --join, or else restart this broker with --take-over {term}, \
+             which loses any decision that only the missing ones hold"
         ))
     }
 }

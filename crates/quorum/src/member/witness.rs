@@ -1,9 +1,8 @@
 //! Every broker bears witness to the newest decision that it has known to be committed.
 //!
-//! The voters' own rules allow for one old disk. If more have gone back, somebody else may remember how far the log had
-//! got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each says so
-//! whenever it calls, and voters pass that on with their votes. Restarted voters then do not elect a shorter log while a
-//! voter who may hold the rest is missing. And a leader that turns out to lack such a decision raises the alarm.
+//! If every voter that held a decision has gone back, or is said to be gone, somebody may still remember how far the log
+//! had got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each
+//! says so whenever it calls. A leader that turns out to lack such a decision raises the alarm, and an only voter does not stand.
 
 use std::time::Duration;
 
@@ -69,7 +68,7 @@ impl Member {
     }
 
     pub(super) fn awaited_for_witness(&self) -> Option<String> {
-        let (who, index) = self.consensus.unmet_witness()?;
+        let (who, index) = self.consensus.unmet_witness().filter(|_| self.is_only_voter())?;
         Some(format!(
             "a voter that holds entry {index}, because broker {who} knows that it was committed, and the log here ends \
              at {}; start the voters that are missing, or if none has kept its disk, restart one with --take-over {}, \

@@ -1,0 +1,152 @@
+//! Going on without voters that an operator says are gone.
+//!
+//! An excuse is for one absence of one voter, as one run has seen it, and is kept only in that run's memory. The absence
+//! ends when the voter is heard, or when a leader does without excuses. So a command that comes late finds nothing
+//! to excuse, and none outlasts its absence. A voter is left out only while every run that remains excuses it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment};
+use shoal_metadata::Absence;
+
+use super::Consensus;
+use super::counting::{Electorate, Vote, majority_of};
+use super::election::SILENCE;
+use crate::listed;
+use crate::state::Anchors;
+
+#[derive(Default)]
+pub struct Absences {
+    /// Since when this run has sought a leader that needs no excuses. Before that, voters do not talk to each other.
+    seeking_since: Option<Moment>,
+    /// The start of each absence that is excused.
+    excused: BTreeMap<BrokerId, Moment>,
+}
+
+impl Absences {
+    pub fn seek(&mut self, now: Moment) {
+        self.seeking_since.get_or_insert(now);
+    }
+}
+
+/// Ends a sentence about these missing voters.
+pub fn advise_going_on(missing: impl IntoIterator<Item = BrokerId>) -> String {
+    format!(
+        "to go on without them, run `shoal gone {}`, which loses decisions if a disk that answers has been restored",
+        Vec::from_iter(missing.into_iter().map(|id| id.to_string())).join(" ")
+    )
+}
+
+impl Consensus {
+    fn silent_since(&self, id: BrokerId) -> Option<Moment> {
+        let since = self.absences.seeking_since.filter(|_| id != self.me.id)?;
+        Some(self.peers.get(&id).map_or(since, |peer| peer.heard.max(since)))
+    }
+
+    fn excuses(&self, id: BrokerId) -> bool {
+        self.absences.excused.get(&id).is_some_and(|since| Some(*since) == self.silent_since(id))
+    }
+
+    /// The absences that this run sees, and whether it excuses each.
+    pub(super) fn missed(&self, now: Moment) -> Vec<(Absence, bool)> {
+        let absence = |&of: &BrokerId| {
+            let since = self.silent_since(of).filter(|since| now - *since >= SILENCE)?;
+            Some((Absence { of, seen_by: self.me, since }, self.excuses(of)))
+        };
+        self.voters.iter().filter_map(absence).collect()
+    }
+
+    pub fn excuse(&mut self, now: Moment, absence: Absence) {
+        if self.missed(now).contains(&(absence, false)) {
+            tracing::warn!("voter {} is taken to be gone, so the others need not wait for it", absence.of);
+            self.absences.excused.insert(absence.of, absence.since);
+        }
+    }
+
+    /// `gone_after` is the setting for sites that have no operator.
+    pub(super) fn review_absences(&mut self, now: Moment, gone_after: Option<Duration>) {
+        if self.absences.seeking_since.is_none() {
+            return;
+        }
+        if !self.is_voter() || self.needs_no_excuses(now) {
+            self.absences = Absences::default();
+        } else if let Some(wait) = gone_after {
+            let overdue = self.missed(now).into_iter().filter(|(it, _)| now - it.since >= wait);
+            overdue.for_each(|(it, _)| self.excuse(now, it));
+        }
+    }
+
+    /// The voters that all the others excuse.
+    pub(super) fn gone(&self) -> Vec<BrokerId> {
+        let others = || self.voters.iter().filter(|id| **id != self.me.id && !self.excuses(**id));
+        let is_excused_by = |id, other| {
+            self.peers.get(other).is_some_and(|it| it.missed.iter().any(|&(it, excused)| it.of == id && excused))
+        };
+        let is_gone = |id: &BrokerId| self.excuses(*id) && others().all(|other| is_excused_by(*id, other));
+        self.voters.iter().copied().filter(is_gone).collect()
+    }
+
+    /// What the votes of those who answer would be worth, and who does not answer.
+    fn attendance(&self, now: Moment) -> (Vec<Vote>, Vec<BrokerId>) {
+        let is_near = |id: &BrokerId| {
+            *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
+        };
+        let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
+        (near.into_iter().map(|id| self.vote_of(id)).collect(), missing)
+    }
+
+    /// The absences that alone stand in the way of an election, once every voter that answers has seen them.
+    pub fn absences_in_the_way(&self, now: Moment) -> Vec<Absence> {
+        if self.absences.seeking_since.is_none() {
+            return Vec::new();
+        }
+        let (votes, missing) = self.attendance(now);
+        let elects = |gone| self.electorate(gone).can_elect(&votes);
+        let theirs = votes.iter().filter_map(|it| self.peers.get(&it.from)).flat_map(|it| it.missed.clone());
+        let seen = self.missed(now).into_iter().chain(theirs).map(|(it, _)| it);
+        let seen = Vec::from_iter(seen.filter(|it| missing.contains(&it.of)));
+        let is_whole = seen.len() == votes.len() * missing.len();
+        if is_whole && !elects(&[]) && elects(&missing) { seen } else { Vec::new() }
+    }
+
+    /// Why this voter sees no election succeed. `None` if enough voters answer.
+    pub fn obstacle(&self, now: Moment) -> Option<String> {
+        let ((votes, missing), gone) = (self.attendance(now), self.gone());
+        let electorate = self.electorate(&gone);
+        if electorate.can_elect(&votes) {
+            return None;
+        }
+        let those = |are: fn(&Vote) -> bool| listed(votes.iter().filter(|it| are(it)).map(|it| it.from));
+        let term = self.raft.term;
+        if missing.is_empty() {
+            return Some(format!(
+                "the disks of voters {}, because they came back with empty or damaged metadata folders, and the rest \
+                 cannot tell what was decided without them; mount those disks again, or if they are lost, start every \
+                 broker, and restart one that kept its disk with --take-over {term}, which loses any decision that no \
+                 running broker holds",
+                those(|it| it.is_emptied),
+            ));
+        }
+        let can_go_on = self.electorate(&missing).can_elect(&votes);
+        let why = if votes.len() < majority_of(self.voters.len()) {
+            format!("only {} of {} voters answer", votes.len(), self.voters.len())
+        } else if (Electorate { anchors: &Anchors::None, ..electorate }).can_elect(&votes) {
+            format!("the quorum has rested on voters {} since the others went down", listed(self.anchors.ids()))
+        } else if can_go_on {
+            let suspects = those(|it| !it.trusted);
+            format!("some that answer ({suspects}) have restarted, and too few others can vouch for their disks")
+        } else {
+            let blank = those(|it| !it.seems_whole());
+            format!("some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones")
+        };
+        let advice = match can_go_on {
+            true => advise_going_on(missing.iter().copied()),
+            false => format!(
+                "if they never will, restart one surviving voter with --take-over {term}, which loses any decision \
+                 that only the missing ones hold"
+            ),
+        };
+        Some(format!("voters {} to return, because {why}; {advice}", listed(missing)))
+    }
+}
