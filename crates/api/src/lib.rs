@@ -74,6 +74,8 @@ pub enum Output {
     Admin { token: u64, admin: Admin, warrant: Option<Warrant> },
     /// For the controller too. It may be lost.
     Ask(shoal_metadata::Request),
+    /// For the voters, which have no controller. It may be lost.
+    Excuse(Vec<shoal_metadata::Absence>),
     /// Slow work for another thread, one at a time. Each must get one [`Api::handle_checked_password`].
     CheckPassword(PasswordCheck),
 }
@@ -96,6 +98,7 @@ pub struct Api {
     /// Until it is, the image is blank, and would mislead clients.
     registered: bool,
     quorum: QuorumStatus,
+    excused: Option<Vec<shoal_metadata::Absence>>,
     troubles: Troubles,
     meter: Meter,
     connections: Connections,
@@ -117,6 +120,7 @@ impl Api {
             me,
             registered: false,
             quorum: QuorumStatus::default(),
+            excused: None,
             troubles: Troubles::default(),
             meter: Meter::default(),
             connections: Connections::default(),
@@ -277,6 +281,7 @@ impl Api {
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.gate.poll(outputs);
+        outputs.extend(self.excused.take().map(Output::Excuse));
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.connections.poll(now.at);

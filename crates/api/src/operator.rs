@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Admin, Image, Operation, QuorumStatus};
+use shoal_metadata::{Absence, Admin, Image, Operation, QuorumStatus};
 use shoal_view::{Happening, Leaderless, Question, Status, Viewpoint};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
@@ -24,6 +24,7 @@ impl Handler for EnvelopeRequest {
             Ok(
                 Question::Events { .. }
                 | Question::Traffic { .. }
+                | Question::Excuse { .. }
                 | Question::Greedy
                 | Question::Coordinators,
             )
@@ -36,6 +37,9 @@ impl Handler for EnvelopeRequest {
         let image = call.replicas.image();
         let response = match read(&self.request_data) {
             Ok(Question::Status) => answer(&status(api, image, call.to.echo.is_some())),
+            Ok(Question::Excuse { absences }) => {
+                excuse(api, &call, &absences).map_or_else(refuse, |()| answer(&()))
+            }
             Ok(_) if !api.registered => refuse(Failure::new(
                 ErrorCode::BrokerNotAvailable,
                 "This broker is not serving yet; `shoal status` says why.",
@@ -58,10 +62,14 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
-            Ok(Question::Gone { broker }) => {
+            Ok(Question::Gone { broker, since_unix_ms }) => {
                 let broker = BrokerId(broker);
-                let since = image.broker(broker).map(|it| it.health.since).unwrap_or_default();
-                return change(api, call, vec![Admin::Gone { broker, since }]);
+                let health = image.broker(broker).map(|it| &it.health);
+                if since_unix_ms.zip(health).is_none_or(|(seen, health)| seen == health.since_unix_ms) {
+                    let since = health.map(|it| it.since).unwrap_or_default();
+                    return change(api, call, vec![Admin::Gone { broker, since }]);
+                }
+                refuse(absence_has_ended())
             }
             Ok(Question::RetireAddress { ip }) => return change(api, call, vec![Admin::RetireAddress(ip)]),
             Ok(Question::AcknowledgeLosses { through }) => {
@@ -102,6 +110,24 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
         stall: api.troubles.stall,
         without_udp: &api.troubles.without_udp,
     })
+}
+
+/// Until this broker has registered it knows no ACL, so only a super user has the right.
+fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Failure> {
+    call.to.rights.on_cluster(call.replicas.image(), Operation::Alter)?;
+    let current = &api.quorum.absences;
+    if current.is_empty() || !current.iter().all(|it| absences.contains(it)) {
+        return Err(absence_has_ended());
+    }
+    api.excused = Some(current.clone());
+    Ok(())
+}
+
+fn absence_has_ended() -> Failure {
+    Failure::new(
+        ErrorCode::InvalidRequest,
+        "That absence has ended since it was looked at; see `shoal status`.",
+    )
 }
 
 pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {

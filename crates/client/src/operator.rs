@@ -37,8 +37,12 @@ impl Client {
         Ok(self.absorb(response).topics.pop())
     }
 
-    /// One attempt. It works even on a broker that turns other clients away, being cut off or unregistered.
     pub async fn status_at(&self, address: &str) -> Result<Status> {
+        self.ask_at(address, &Question::Status).await
+    }
+
+    /// One attempt. It works even on a broker that turns other clients away, being cut off or unregistered.
+    pub async fn ask_at<T: DeserializeOwned>(&self, address: &str, question: &Question) -> Result<T> {
         let speaks = |key: ApiKey, version| (key as i16, VersionRange { min: version, max: version });
         let versions = [
             speaks(ApiKey::SaslHandshake, 1),
@@ -46,7 +50,7 @@ impl Client {
             speaks(ApiKey::Envelope, 0),
         ];
         let mut connection = Connection::open_knowing(address, self.config(), versions.into()).await?;
-        let asking = async { open(connection.call(&seal(&Question::Status)).await?) };
+        let asking = async { open(connection.call(&seal(question)).await?) };
         timeout(self.config().request_timeout, asking).await.map_err(|_| Error::TimedOut)?
     }
 }

@@ -332,6 +332,8 @@ pub struct QuorumStatus {
     pub voters: Vec<VoterStatus>,
     /// The voters on which the quorum rests while the others are down. Usually there are none.
     pub anchors: Vec<BrokerId>,
+    /// Those that alone keep the voters from electing a controller.
+    pub absences: Vec<Absence>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

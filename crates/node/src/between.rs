@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Complaint, Date};
 use shoal_metadata::{
-    Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
+    Absence, Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
 };
 use shoal_storage::Health;
 use shoal_view::Load;
@@ -37,6 +37,8 @@ pub enum FromData {
     Recovered(LogDisk),
     Ask(Request),
     Admin(u64, Admin, Option<Warrant>),
+    /// An operator says that the voters may elect a controller despite these.
+    Excuse(Vec<Absence>),
     Suspect(BrokerId),
     /// All who are connected now. Only a broker with a floating address says so, and only after a change.
     Clients(Vec<SocketAddr>),

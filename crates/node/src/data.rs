@@ -209,6 +209,7 @@ impl DataPlane {
             api::Output::Admin { token, admin, warrant } => {
                 DataOutput::Control(FromData::Admin(token, admin, warrant))
             }
+            api::Output::Excuse(absences) => DataOutput::Control(FromData::Excuse(absences)),
             api::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
         }));
     }

@@ -103,6 +103,7 @@ impl Quorum {
             committed: member.state.index(),
             voters: self.voters().into_iter().map(voter).collect(),
             anchors: member.state.anchors.ids().to_vec(),
+            absences: member.absences(now.at),
         }
     }
 
@@ -118,11 +119,6 @@ impl Quorum {
             Stage::Failed(_) => None,
         };
         awaited.map(|awaited| format!("waiting for {awaited}"))
-    }
-
-    /// The absences that alone keep the voters from electing a controller, as each of them has seen each.
-    pub fn absences(&self) -> Vec<Absence> {
-        self.member().map(|member| member.absences(self.now)).unwrap_or_default()
     }
 
     /// An operator says that the voters may go on despite these. Those that have ended are ignored.

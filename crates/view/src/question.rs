@@ -31,6 +31,13 @@ pub enum Question {
     /// Go on without this broker. It is refused with a retriable error for as long as the broker serves on record.
     Gone {
         broker: i32,
+        /// As in its [status](crate::BrokerStatus::since_unix_ms). It is refused if the broker's state has changed since.
+        since_unix_ms: Option<i64>,
+    },
+    /// Let the voters elect a controller despite these [absences](crate::Status::absences). A broker that has not
+    /// registered takes it too.
+    Excuse {
+        absences: Vec<shoal_metadata::Absence>,
     },
     /// Lead with what is left, though acknowledged writes may be missing.
     ForceLeaders {

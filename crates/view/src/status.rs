@@ -48,6 +48,9 @@ pub struct Status {
     /// Without one, all that follows is only what was last known.
     pub controller: Option<i32>,
     pub voters: Vec<i32>,
+    /// What [`Question::Excuse`](crate::Question::Excuse) must name, if that would give the cluster a controller.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absences: Vec<shoal_metadata::Absence>,
     pub partitions: Counts,
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
@@ -218,6 +221,7 @@ impl Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             controller: from.quorum.controller.map(|id| id.0),
             voters,
+            absences: from.quorum.absences.clone(),
             partitions,
             brokers,
             topics,

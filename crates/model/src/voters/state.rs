@@ -103,7 +103,8 @@ impl State {
             let mut voter = Voter { trusted: true, is_anchor: anchors.contains(&place), ..Voter::default() };
             if place < model.majority() {
                 (voter.term, voter.vote) = (1, Some(0));
-                voter.parts[0] = Part { voted: true, voted_trusted: true, remembers: true, ..Part::default() };
+                voter.parts[0] =
+                    Part { voted: true, voted_trusted: true, remembers: true, ..Part::default() };
             }
             state.voters.push(voter);
         }

@@ -70,6 +70,7 @@ impl ControlPlane {
             ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
                 self.errands.add(now.at, token, admin, warrant)
             }
+            ControlInput::Data(FromData::Excuse(absences)) => self.quorum.excuse(now, &absences),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Reverted) => self.outputs.push(super::exit_of_a_reverted_run()),
             ControlInput::Data(FromData::Clients(clients)) => {

@@ -5,7 +5,6 @@
 //! to excuse, and none outlasts its absence. A voter is left out only while every run that remains excuses it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
 use shoal_metadata::Absence;
@@ -64,14 +63,13 @@ impl Consensus {
         }
     }
 
-    /// `gone_after` is the setting for sites that have no operator.
-    pub(super) fn review_absences(&mut self, now: Moment, gone_after: Option<Duration>) {
+    pub(super) fn review_absences(&mut self, now: Moment) {
         if self.absences.seeking_since.is_none() {
             return;
         }
         if !self.is_voter() || self.needs_no_excuses(now) {
             self.absences = Absences::default();
-        } else if let Some(wait) = gone_after {
+        } else if let Some(wait) = self.gone_after {
             let overdue = self.missed(now).into_iter().filter(|(it, _)| now - it.since >= wait);
             overdue.for_each(|(it, _)| self.excuse(now, it));
         }
@@ -81,7 +79,9 @@ impl Consensus {
     pub(super) fn gone(&self) -> Vec<BrokerId> {
         let others = || self.voters.iter().filter(|id| **id != self.me.id && !self.excuses(**id));
         let is_excused_by = |id, other| {
-            self.peers.get(other).is_some_and(|it| it.missed.iter().any(|&(it, excused)| it.of == id && excused))
+            self.peers
+                .get(other)
+                .is_some_and(|it| it.missed.iter().any(|&(it, excused)| it.of == id && excused))
         };
         let is_gone = |id: &BrokerId| self.excuses(*id) && others().all(|other| is_excused_by(*id, other));
         self.voters.iter().copied().filter(is_gone).collect()
@@ -132,13 +132,20 @@ impl Consensus {
         let why = if votes.len() < majority_of(self.voters.len()) {
             format!("only {} of {} voters answer", votes.len(), self.voters.len())
         } else if (Electorate { anchors: &Anchors::None, ..electorate }).can_elect(&votes) {
-            format!("the quorum has rested on voters {} since the others went down", listed(self.anchors.ids()))
+            format!(
+                "the quorum has rested on voters {} since the others went down",
+                listed(self.anchors.ids())
+            )
         } else if can_go_on {
             let suspects = those(|it| !it.trusted);
-            format!("some that answer ({suspects}) have restarted, and too few others can vouch for their disks")
+            format!(
+                "some that answer ({suspects}) have restarted, and too few others can vouch for their disks"
+            )
         } else {
             let blank = those(|it| !it.seems_whole());
-            format!("some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones")
+            format!(
+                "some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones"
+            )
         };
         let advice = match can_go_on {
             true => advise_going_on(missing.iter().copied()),

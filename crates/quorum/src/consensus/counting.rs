@@ -51,17 +51,22 @@ impl Electorate<'_> {
         let is_accounted_for = |id| self.gone.contains(id) || votes.iter().any(|vote| vote.from == *id);
         let trusted: fn(&Vote) -> bool = |vote| vote.trusted;
         votes.len() == self.voters.len().max(1)
-            || self.is_majority(votes, trusted) && self.anchors_among(votes, |_| true) >= self.required_anchors()
+            || self.is_majority(votes, trusted)
+                && self.anchors_among(votes, |_| true) >= self.required_anchors()
             || self.rests_on_anchors(votes, trusted)
             || self.voters.iter().all(is_accounted_for)
-                && (self.is_majority(votes, Vote::seems_whole) || self.rests_on_anchors(votes, Vote::seems_whole))
+                && (self.is_majority(votes, Vote::seems_whole)
+                    || self.rests_on_anchors(votes, Vote::seems_whole))
     }
 
     /// An emptied voter has copied its state from the others, so it cannot tell whether they are still the voters. Of a
     /// majority that has kept its disks, one would know of the change. So would either of two voters (`seating`).
     pub fn can_elect(&self, votes: &[Vote]) -> bool {
         let emptied = votes.iter().filter(|vote| vote.is_emptied).count();
-        self.is_enough(votes) && (emptied <= 1 || self.is_majority(votes, |vote| !vote.is_emptied) || self.rests_on_anchors(votes, |vote| vote.trusted))
+        self.is_enough(votes)
+            && (emptied <= 1
+                || self.is_majority(votes, |vote| !vote.is_emptied)
+                || self.rests_on_anchors(votes, |vote| vote.trusted))
     }
 
     /// The highest index that enough voters hold, given how far each does.
@@ -69,7 +74,11 @@ impl Electorate<'_> {
         let holders = |index| -> SmallVec<[_; 6]> {
             held.iter().filter(|(_, held)| *held >= index).map(|(vote, _)| *vote).collect()
         };
-        held.iter().map(|(_, index)| *index).filter(|index| self.is_enough(&holders(*index))).max().unwrap_or(0)
+        held.iter()
+            .map(|(_, index)| *index)
+            .filter(|index| self.is_enough(&holders(*index)))
+            .max()
+            .unwrap_or(0)
     }
 
     fn is_majority(&self, votes: &[Vote], counts: fn(&Vote) -> bool) -> bool {
@@ -110,12 +119,18 @@ mod tests {
 
     /// A letter is a voter that agrees: a capital if it is trusted, and a small one if it is suspect.
     fn votes(agreeing: &str, emptied: &str) -> Vec<Vote> {
-        let vote = |it: char| Vote { from: id(it), trusted: it.is_uppercase(), is_emptied: emptied.contains(it), is_copy: false };
+        let vote = |it: char| Vote {
+            from: id(it),
+            trusted: it.is_uppercase(),
+            is_emptied: emptied.contains(it),
+            is_copy: false,
+        };
         agreeing.chars().map(vote).collect()
     }
 
     fn elect(voters: usize, anchors: &Anchors, agreeing: &str, emptied: &str, gone: &str) -> bool {
-        Electorate { voters: &ids(&"ABCDE"[..voters]), anchors, gone: &ids(gone) }.can_elect(&votes(agreeing, emptied))
+        Electorate { voters: &ids(&"ABCDE"[..voters]), anchors, gone: &ids(gone) }
+            .can_elect(&votes(agreeing, emptied))
     }
 
     fn suffice(voters: usize, anchors: &Anchors, agreeing: &str) -> bool {
@@ -129,14 +144,19 @@ mod tests {
         assert!(!suffice(5, none, "ABc") && !suffice(5, none, "ABcd"));
         assert!(!suffice(3, none, "Ab") && suffice(3, none, "abc") && suffice(1, none, "a"));
         let held = Vec::from_iter(votes("ABcdE", "").into_iter().zip([9, 9, 9, 7, 2]));
-        let held_without = |gone| Electorate { voters: &ids("ABCDE"), anchors: none, gone }.held_by_enough(&held);
+        let held_without =
+            |gone| Electorate { voters: &ids("ABCDE"), anchors: none, gone }.held_by_enough(&held);
         assert_eq!((held_without(&[]), held_without(&[id('E')])), (2, 7));
     }
 
     #[test]
     fn all_who_are_not_gone_must_agree_and_a_majority_must_seem_whole() {
         let (none, anchors) = (&Anchors::None, &Anchors::Sufficient(ids("AB")));
-        assert!(elect(5, none, "abcd", "", "E") && elect(5, none, "abc", "", "DE") && elect(3, none, "ab", "", "C"));
+        assert!(
+            elect(5, none, "abcd", "", "E")
+                && elect(5, none, "abc", "", "DE")
+                && elect(3, none, "ab", "", "C")
+        );
         assert!(!elect(5, none, "abc", "", "E") && !elect(5, none, "AB", "", "CDE"));
         assert!(elect(5, none, "abcd", "a", "E") && !elect(5, none, "abCD", "ab", "E"));
         assert!(!elect(3, none, "ab", "a", "C") && elect(3, anchors, "ab", "a", "C"));
@@ -157,8 +177,12 @@ mod tests {
         let (required, sufficient) = (&Anchors::Required(ids("ABC")), &Anchors::Sufficient(ids("ABC")));
         assert!(suffice(5, sufficient, "ABc") && !suffice(5, required, "ABc"));
         for anchors in [required, sufficient] {
-            assert!(suffice(5, anchors, "ABD") && suffice(5, anchors, "AbDE") && suffice(5, anchors, "abcde"));
-            assert!(!suffice(5, anchors, "ADE") && !suffice(5, anchors, "AbD") && !suffice(5, anchors, "Abc"));
+            assert!(
+                suffice(5, anchors, "ABD") && suffice(5, anchors, "AbDE") && suffice(5, anchors, "abcde")
+            );
+            assert!(
+                !suffice(5, anchors, "ADE") && !suffice(5, anchors, "AbD") && !suffice(5, anchors, "Abc")
+            );
         }
     }
 

@@ -373,8 +373,8 @@ impl Consensus {
             self.electorate(gone).can_elect(&Vec::from_iter(votes.iter().copied().filter(counts)))
         };
         let needs_suspects = !suffice(&[], &|vote| vote.trusted);
-        let has_votes =
-            !needs_suspects || suffice(&gone, &|vote| trial || !self.election.latecomers.contains(&vote.from));
+        let has_votes = !needs_suspects
+            || suffice(&gone, &|vote| trial || !self.election.latecomers.contains(&vote.from));
         if !(has_votes && (trial || self.writer.is_clean())) {
             return;
         }

@@ -104,6 +104,11 @@ impl Consensus {
                 self.writer.note_change(None);
             }
         }
+        let gone_after = state.image.settings().gone_after;
+        if mem::replace(&mut self.gone_after, gone_after) != gone_after && self.is_voter() {
+            // After a blackout there is no leader to say that this has committed.
+            self.writer.note_change(None);
+        }
         let voters = state.voter_ids();
         if voters != self.voters {
             let was_voter = self.is_voter();

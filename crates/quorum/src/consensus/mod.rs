@@ -67,6 +67,8 @@ pub struct Consensus {
     /// As of an end that the log has had.
     runs_at_end: Option<(Position, Runs)>,
     absences: Absences,
+    /// After this long an absence is excused without an operator. As of the last entry applied.
+    gone_after: Option<Duration>,
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
@@ -110,6 +112,7 @@ impl Consensus {
             runs: Runs::of(&state),
             runs_at_end: None,
             absences: Absences::default(),
+            gone_after: state.image.settings().gone_after,
             witnessed: None,
             aside: false,
             election: Election::new(seed, now),
@@ -322,7 +325,7 @@ impl Consensus {
     pub fn poll(&mut self, now: Moment, state: &State) {
         self.begin_line();
         self.review_runs(now, state);
-        self.review_absences(now, state.image.settings().gone_after);
+        self.review_absences(now);
         if self.is_voter() && self.leadership.is_none() {
             self.poll_election(now, state);
         }

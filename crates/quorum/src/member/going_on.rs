@@ -42,7 +42,11 @@ impl Member {
     pub(super) fn awaited_by_voters(&self, now: Moment) -> Option<String> {
         let missing = BTreeSet::from_iter(self.absences(now).iter().map(|it| it.of));
         (!missing.is_empty()).then(|| {
-            format!(", who wait for voters {} to return; {}", listed(&missing), advise_going_on(missing.clone()))
+            format!(
+                ", who wait for voters {} to return; {}",
+                listed(&missing),
+                advise_going_on(missing.clone())
+            )
         })
     }
 }

@@ -97,6 +97,7 @@ impl Member {
             let obstacle = self
                 .consensus
                 .obstacle(now)
+                .map(|obstacle| obstacle + &self.warning_of_witness())
                 .or_else(|| self.awaited_for_witness())
                 .or_else(|| self.awaited_by_roll_call());
             let voters = listed(self.state.voter_ids());
@@ -105,7 +106,8 @@ impl Member {
             let contacts = listed(&self.consensus.writer.identity().contacts);
             Some(format!("a member of cluster {} to answer at {contacts}", self.state.image.cluster))
         } else {
-            let (voters, whom) = (listed(self.state.voter_ids()), self.awaited_by_voters(now).unwrap_or_default());
+            let (voters, whom) =
+                (listed(self.state.voter_ids()), self.awaited_by_voters(now).unwrap_or_default());
             Some(format!("word of a controller from the voters (brokers {voters}){whom}"))
         }
     }

@@ -19,7 +19,10 @@ impl Member {
     }
 
     fn is_in_doubt(&self) -> bool {
-        self.is_only_voter() && self.is_restart && !self.consensus.is_trusted() && self.consensus.leading().is_none()
+        self.is_only_voter()
+            && self.is_restart
+            && !self.consensus.is_trusted()
+            && self.consensus.leading().is_none()
     }
 
     /// A voter learns that an entry has committed only after it has stored it, so the last broker that joined may be

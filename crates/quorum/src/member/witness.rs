@@ -67,6 +67,13 @@ impl Member {
         ))
     }
 
+    /// It has no say in an election, but an operator should know it before going on.
+    pub(super) fn warning_of_witness(&self) -> String {
+        self.consensus.unmet_witness().map_or(String::new(), |(who, index)| {
+            format!("; the log here lacks entry {index}, which is at risk, because broker {who} knows that it was committed")
+        })
+    }
+
     pub(super) fn awaited_for_witness(&self) -> Option<String> {
         let (who, index) = self.consensus.unmet_witness().filter(|_| self.is_only_voter())?;
         Some(format!(

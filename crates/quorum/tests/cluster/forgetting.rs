@@ -3,6 +3,7 @@
 use shoal_disk::{Disk, MemoryDisk};
 
 use crate::chaos::ballast;
+use crate::going_on::Site;
 use crate::world::{World, address, ms};
 
 /// The leader, and then the others.
@@ -75,23 +76,26 @@ fn a_suspects_acknowledgement_commits_nothing_on_a_bare_majority() {
 /// Execution 4.
 #[test]
 fn a_tail_that_only_a_dead_leader_held_blocks_no_election_after_a_blackout() {
-    let mut world = World::formed(1, 5, 5);
-    let [old, ..] = roles::<5>(&world);
-    world.isolate(&[old]);
-    let lost = world.decide(old, vec![]);
-    world.run(ms(50));
-    (0..5).for_each(|n| world.cut_power(n));
-    world.cuts.clear();
-    // The others hear of its longer log, but it hears nothing.
-    world.cuts.extend((0..5).map(|n| (n, old)));
-    world.start_all();
-    world.run(ms(20));
-    world.cut_power(old);
-    world.settle();
-    world.cuts.clear();
-    world.start(old);
-    world.settle();
-    assert!(!world.has_applied(old, lost));
+    for site in Site::BOTH {
+        let mut world = site.formed(1, 5, 5);
+        let [old, ..] = roles::<5>(&world);
+        world.isolate(&[old]);
+        let lost = world.decide(old, vec![]);
+        world.run(ms(50));
+        (0..5).for_each(|n| world.cut_power(n));
+        world.cuts.clear();
+        // The others hear of its longer log, but it hears nothing.
+        world.cuts.extend((0..5).map(|n| (n, old)));
+        world.start_all();
+        world.run(ms(20));
+        world.cut_power(old);
+        site.give_up(&mut world, &[old]);
+        world.settle();
+        world.cuts.clear();
+        world.start(old);
+        world.settle();
+        assert!(!world.has_applied(old, lost));
+    }
 }
 
 /// Execution 8.

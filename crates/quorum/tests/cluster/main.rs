@@ -9,6 +9,7 @@ mod failover;
 mod folders;
 mod forgetting;
 mod founding;
+mod going_on;
 mod heirs;
 mod ledger;
 mod lingering;

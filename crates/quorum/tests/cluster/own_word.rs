@@ -3,7 +3,8 @@
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_quorum::StartError;
 
-use crate::world::{World, address, id, ms};
+use crate::going_on::Site;
+use crate::world::{World, id, ms};
 
 fn term(world: &World, n: usize) -> u64 {
     world.quorum(n).status(world.time()).term
@@ -31,12 +32,13 @@ fn a_former_voter_beside_two_empty_disks() -> (World, i64) {
 }
 
 #[test]
-fn a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of() {
+fn a_former_voter_and_two_empty_disks_elect_nobody_and_a_take_over_keeps_what_its_successor_holds() {
     let (mut world, decision) = a_former_voter_beside_two_empty_disks();
     assert_eq!(world.leader(), None);
     let advice = world.quorum(0).waiting_for().unwrap();
-    assert!(advice.contains(&format!("{}, because several voters", address(3))), "{advice}");
+    assert!(advice.contains("the disks of voters 1, 2"), "{advice}");
     world.start(3);
+    world.take_over_from_empty_voters(3);
     world.settle();
     assert!(world.has_applied(0, decision));
 }
@@ -175,18 +177,19 @@ fn voters_whose_files_were_restored_wait_for_a_fifth_that_returns_much_later() {
 /// As when a cluster is moved to other machines.
 #[test]
 fn voters_whose_files_were_all_copied_go_on_together_and_are_then_doubted_no_more() {
-    let mut world = World::formed(1, 5, 5);
-    (0..5).for_each(|n| world.cut_power(n));
-    (0..5).for_each(|n| world.restart_with(n, world.machines[n].disk.copy_files()));
-    world.settle();
-    (0..5).for_each(|n| world.cut_power(n));
-    (0..4).for_each(|n| world.start(n));
-    world.settle();
+    for site in Site::BOTH {
+        let mut world = site.formed(1, 5, 5);
+        (0..5).for_each(|n| world.cut_power(n));
+        (0..5).for_each(|n| world.restart_with(n, world.machines[n].disk.copy_files()));
+        world.settle();
+        (0..5).for_each(|n| world.cut_power(n));
+        (0..4).for_each(|n| world.start(n));
+        site.give_up(&mut world, &[4]);
+        world.settle();
+    }
 }
 
-/// A known bug: `journal/bug-metadata-goes-back.md`.
 #[test]
-#[should_panic(expected = "the metadata has gone back")]
 fn old_voters_wait_for_a_fifth_that_returns_much_later() {
     four_old_voters_and_a_late_fifth(20_000, MemoryDisk::copy);
 }
@@ -258,10 +261,10 @@ fn a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew(
     (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "the former voters have elected");
-    assert!(world.quorum(0).waiting_for().unwrap().contains("a second broker with its own metadata"));
+    assert!(world.quorum(0).waiting_for().unwrap().contains("the disks of voters 1, 2"));
 
-    // The two disks that remember agree, and the empty ones can forget nothing that the successor lacks.
     world.start(3);
+    world.take_over_from_empty_voters(3);
     world.settle();
 }
 
@@ -313,9 +316,7 @@ fn founders_need_no_take_over_whenever_their_power_fails() {
     }
 }
 
-/// A known bug: `journal/bug-old-voters-come-back.md`.
 #[test]
-#[should_panic(expected = "the former voters have elected")]
 fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew() {
     let mut world = World::new(1, 5, 3);
     (0..4).for_each(|n| world.start(n));

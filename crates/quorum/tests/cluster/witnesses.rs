@@ -1,13 +1,23 @@
-//! More voters go back than are allowed for, and somebody else remembers how far the log had got.
+//! Several voters go back, and somebody else remembers how far the log had got.
 
 use shoal_disk::{Disk, MemoryDisk};
 
+use crate::going_on::Site;
 use crate::world::{World, ms};
 
 /// Five voters and broker 5 decide a few things, the last of which is returned. All then go down. Copies of their
 /// devices, from before, are returned too.
 fn go_down(seed: u64, has_memos: bool, meanwhile: fn(&mut World)) -> (World, i64, Vec<MemoryDisk>) {
-    let mut world = World::formed(seed, 6, 5);
+    go_down_at(Site::WithOperator, seed, has_memos, meanwhile)
+}
+
+fn go_down_at(
+    site: Site,
+    seed: u64,
+    has_memos: bool,
+    meanwhile: fn(&mut World),
+) -> (World, i64, Vec<MemoryDisk>) {
+    let mut world = site.formed(seed, 6, 5);
     world.has_memos = has_memos;
     let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
     meanwhile(&mut world);
@@ -109,47 +119,53 @@ fn when_every_voter_goes_back_their_machines_raise_the_alarm() {
 /// Both histories may begin with a blackout at the same entry. Either may have the later term, and either be the longer.
 #[test]
 fn a_voter_that_comes_too_late_raises_the_alarm_and_stops_no_decision() {
-    let blackout: fn(&mut World) = |world| {
-        (0..6).for_each(|n| world.cut_power(n));
-        world.start_all();
-        world.settle();
-    };
-    for seed in 0..24 {
-        let (meanwhile, decisions) =
-            (if seed % 3 == 0 { |_: &mut World| {} } else { blackout }, seed % 2 * 30);
-        let (mut world, _, copies) = go_down(seed, false, meanwhile);
-        world.may_fork = true;
-        restore(&mut world, 4, copies);
-        world.run(ms(5000));
-        (0..decisions).for_each(|_| _ = world.commit(vec![]));
-        let kept = world.commit(vec![]);
-        world.start(4);
-        let own_history = world.quorum(4).image().clone();
-        world.run(ms(15_000));
-        assert!(has_alarm(&world));
-        let last = world.commit(vec![]);
-        world.run(ms(500));
-        assert!((0..4).all(|n| world.has_applied(n, kept) && world.has_applied(n, last)));
-        assert!(*world.quorum(4).image() == own_history);
-        assert!(world.quorum(4).waiting_for().unwrap().contains("hold different decisions"));
+    for site in Site::BOTH {
+        let blackout: fn(&mut World) = |world| {
+            (0..6).for_each(|n| world.cut_power(n));
+            world.start_all();
+            world.settle();
+        };
+        for seed in 0..24 {
+            let (meanwhile, decisions) =
+                (if seed % 3 == 0 { |_: &mut World| {} } else { blackout }, seed % 2 * 30);
+            let (mut world, _, copies) = go_down_at(site, seed, false, meanwhile);
+            world.may_fork = true;
+            restore(&mut world, 4, copies);
+            site.give_up(&mut world, &[4]);
+            world.run(ms(5000));
+            (0..decisions).for_each(|_| _ = world.commit(vec![]));
+            let kept = world.commit(vec![]);
+            world.start(4);
+            let own_history = world.quorum(4).image().clone();
+            world.run(ms(15_000));
+            assert!(has_alarm(&world));
+            let last = world.commit(vec![]);
+            world.run(ms(500));
+            assert!((0..4).all(|n| world.has_applied(n, kept) && world.has_applied(n, last)));
+            assert!(*world.quorum(4).image() == own_history);
+            assert!(world.quorum(4).waiting_for().unwrap().contains("hold different decisions"));
+        }
     }
 }
 
 #[test]
 fn so_does_one_that_knows_of_only_one_more_decision() {
-    for seed in 0..8 {
-        let mut world = World::formed(seed, 5, 5);
-        world.run(ms(1500));
-        let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
-        world.commit(vec![]);
-        world.run(ms(1500));
-        (0..5).for_each(|n| world.cut_power(n));
-        world.may_fork = true;
-        restore(&mut world, 4, copies);
-        world.run(ms(5000));
-        world.start(4);
-        world.run(ms(15_000));
-        assert!(has_alarm(&world), "a decision has gone unseen");
+    for site in Site::BOTH {
+        for seed in 0..8 {
+            let mut world = site.formed(seed, 5, 5);
+            world.run(ms(1500));
+            let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+            world.commit(vec![]);
+            world.run(ms(1500));
+            (0..5).for_each(|n| world.cut_power(n));
+            world.may_fork = true;
+            restore(&mut world, 4, copies);
+            site.give_up(&mut world, &[4]);
+            world.run(ms(5000));
+            world.start(4);
+            world.run(ms(15_000));
+            assert!(has_alarm(&world), "a decision has gone unseen");
+        }
     }
 }
 
@@ -175,13 +191,14 @@ fn former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more(
     world.run(ms(20_000));
     assert_eq!(world.leader(), None, "the former voters have elected");
     world.start(4);
+    world.take_over_from_empty_voters(4);
     world.settle();
     assert!(world.has_applied(0, decision));
 }
 
 /// A witness calls voters at random, so it may miss the one that comes last.
 #[test]
-fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
+fn an_old_voter_that_has_heard_no_witness_waits_too() {
     let (mut world, decision, mut copies) = go_down(1, false, |_| {});
     let fourth = copies.remove(3);
     restore(&mut world, 3, copies);
@@ -192,7 +209,7 @@ fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
     world.run(ms(20_000));
     assert_eq!(world.leader(), None, "the metadata has gone back");
     let advice = world.quorum(3).waiting_for().unwrap();
-    assert!(advice.contains("because broker 5 knows that it was committed"), "{advice}");
+    assert!(advice.contains("voters 4 to return"), "{advice}");
     world.cuts.clear();
     world.start(4);
     world.settle();
@@ -202,31 +219,34 @@ fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
 /// The history that is given up is the longer one, and may have the later term too.
 #[test]
 fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote() {
-    let decide: fn(&mut World) = |world| (0..40).for_each(|_| _ = world.commit(vec![]));
-    let after_blackouts: fn(&mut World) = |world| {
-        for _ in 0..6 {
-            (0..6).for_each(|n| world.cut_power(n));
-            world.start_all();
+    for site in Site::BOTH {
+        let decide: fn(&mut World) = |world| (0..40).for_each(|_| _ = world.commit(vec![]));
+        let after_blackouts: fn(&mut World) = |world| {
+            for _ in 0..6 {
+                (0..6).for_each(|n| world.cut_power(n));
+                world.start_all();
+                world.settle();
+            }
+            (0..40).for_each(|_| _ = world.commit(vec![]));
+        };
+        for meanwhile in [decide, after_blackouts] {
+            let (mut world, _, copies) = go_down_at(site, 1, true, meanwhile);
+            (0..4).for_each(|n| world.machines[n].disk.discard_memo());
+            world.ledger = Default::default();
+            world.ledger.may_have_gone_back = true;
+            restore(&mut world, 4, copies);
+            site.give_up(&mut world, &[4]);
             world.settle();
+            world.move_voters(&[0, 1, 2]);
+            world.restart_with(4, MemoryDisk::new());
+            world.settle();
+            world.run(ms(1500));
+            let raised = world.quorum(0).image().losses().raised;
+            (0..5).for_each(|n| world.crash(n));
+            (0..5).for_each(|n| world.start(n));
+            world.settle();
+            assert_eq!(world.quorum(0).image().losses().raised, raised);
         }
-        (0..40).for_each(|_| _ = world.commit(vec![]));
-    };
-    for meanwhile in [decide, after_blackouts] {
-        let (mut world, _, copies) = go_down(1, true, meanwhile);
-        (0..4).for_each(|n| world.machines[n].disk.discard_memo());
-        world.ledger = Default::default();
-        world.ledger.may_have_gone_back = true;
-        restore(&mut world, 4, copies);
-        world.settle();
-        world.move_voters(&[0, 1, 2]);
-        world.restart_with(4, MemoryDisk::new());
-        world.settle();
-        world.run(ms(1500));
-        let raised = world.quorum(0).image().losses().raised;
-        (0..5).for_each(|n| world.crash(n));
-        (0..5).for_each(|n| world.start(n));
-        world.settle();
-        assert_eq!(world.quorum(0).image().losses().raised, raised);
     }
 }
 

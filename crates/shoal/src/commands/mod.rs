@@ -8,6 +8,7 @@ mod demo;
 mod drain;
 mod events;
 mod force_leader;
+mod gone;
 mod group;
 mod losses;
 mod produce;
@@ -56,6 +57,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
+    /// Go on without brokers that have not returned, where restarted ones wait for them
+    Gone(gone::Args),
     /// Let go of the floating address of a broker that is down
     RetireAddress(retire_address::Args),
     /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
@@ -96,6 +99,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::Gone(args) => gone::run(args),
             Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
             Self::Losses(args) => losses::run(args),

@@ -227,6 +227,31 @@ impl Sim {
         self.ask_as_shoal(at, &format!(r#""ask":"gone","broker":{broker}"#)).await
     }
 
+    /// The voters that the others say they wait for, and could go on without.
+    pub fn awaited_voters(&self) -> std::collections::BTreeSet<BrokerId> {
+        let running = self.brokers().into_iter().filter(|&it| self.is_up(it));
+        running.flat_map(|it| self.belief_of(it).quorum.absences).map(|it| it.of).collect()
+    }
+
+    /// The first half of `shoal gone`, for all of [`Self::awaited_voters`]. It asks a broker that names them, once.
+    pub async fn excuse_absent_voters(&self) -> Result<(), Trouble> {
+        let knows = |&it: &BrokerId| self.is_up(it) && !self.belief_of(it).quorum.absences.is_empty();
+        let knowing = Vec::from_iter(self.brokers().into_iter().filter(knows));
+        let at = self.roll(|dice| dice.pick_any(knowing)).ok_or(Trouble::Lost(Lost::Closed))?;
+        let absences = self.status_at(at).await?.absences;
+        info!("* the voters are told to go on, at b{at}");
+        let absences = serde_json::to_string(&absences).expect("they came as JSON");
+        self.ask_as_shoal(at, &format!(r#""ask":"excuse","absences":{absences}"#)).await
+    }
+
+    /// Waits until the voters name whom they wait for, and has them elect a controller without those.
+    pub async fn elect_without(&self, absent: &[BrokerId]) {
+        let is_named = || self.awaited_voters() == absent.iter().copied().collect();
+        self.expect(secs(15), "the absent voters are named", is_named).await;
+        self.excuse_absent_voters().await.expect("the voters take the operator's word");
+        self.expect(secs(5), "the rest elect a controller", || self.controller().is_some()).await;
+    }
+
     pub async fn limit_producer_state(&self, bytes: u64) {
         self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
     }
