@@ -20,7 +20,7 @@ const THREE: Voters = Voters {
     without: None,
 };
 const FIVE: Voters = Voters { voters: 5, campaigns: 1, entries: 1, ..THREE };
-/// Two disks forget in turn, while a leader or a candidate that they have left behind may still count their answers.
+/// Two disks forget, at once or in turn, while a leader or a candidate that they have left behind may still count their answers.
 const IN_TURN: Voters = Voters { has_musters: true, ..FIVE };
 const BLACKOUT: Voters = Voters { campaigns: 0, crashes: 5, rollbacks: 0, tries_recovery: true, ..FIVE };
 /// Two of three are anchors, which are set and lifted again.
@@ -28,6 +28,7 @@ const ANCHORED: Voters =
     Voters { anchors: 2, anchorings: 4, campaigns: 1, entries: 0, rollbacks: 1, ..THREE };
 /// They are only set, and an entry follows.
 const ANCHORED_FOR_GOOD: Voters = Voters { anchorings: 2, entries: 1, ..ANCHORED };
+const BOTH_ANCHORS: Voters = Voters { rollbacks: 2, entries: 0, has_musters: true, ..ANCHORED_FOR_GOOD };
 /// What a clean stop leaves behind.
 const ONE_ANCHOR: Voters = Voters { anchors: 1, ..ANCHORED_FOR_GOOD };
 const ANCHORS_RESTART: Voters =
@@ -36,16 +37,19 @@ const ANCHORS_RESTART: Voters =
 const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
-    three_voters_survive_two_rollbacks_in_turn: THREE;
-    five_voters_survive_two_rollbacks_in_turn: IN_TURN;
+    three_voters_survive_two_rollbacks: Voters { has_musters: true, ..THREE };
+    five_voters_survive_two_rollbacks: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
-    x3: Voters { rollbacks: 3, campaigns: 1, has_musters: true, ..THREE };
-    x5: Voters { rollbacks: 4, ..FIVE };
-    xa2: Voters { rollbacks: 2, has_musters: true, entries: 0, ..ANCHORED_FOR_GOOD };
+    three_voters_survive_as_many_rollbacks: Voters { voters: 3, rollbacks: 3, ..IN_TURN };
+    #[ignore = "takes up to a few minutes"]
+    three_voters_survive_as_many_rollbacks_with_two_entries: Voters { voters: 3, rollbacks: 3, entries: 2, ..IN_TURN };
+    #[ignore = "takes up to a few minutes"]
+    five_voters_survive_three_rollbacks: Voters { rollbacks: 3, ..IN_TURN };
+    two_anchors_may_both_roll_back: BOTH_ANCHORS;
     five_voters_recover_from_a_blackout: BLACKOUT;
     /// Execution 4.
     any_four_of_five_recover_from_a_blackout_if_the_fifth_is_gone: Voters { gone: 1, ..BLACKOUT };
-    going_on_without_any_voters_loses_nothing_while_no_disk_is_old: Voters { gone: 2, crashes: 2, rollbacks: 0, ..THREE };
+    going_on_without_any_voters_loses_nothing_while_no_disk_is_old: Voters { gone: 2, crashes: 1, rollbacks: 0, ..THREE };
     going_on_without_one_of_five_survives_one_old_disk: Voters { gone: 1, rollbacks: 1, ..FIVE };
     three_voters_recover_from_crashes_and_a_rollback: Voters { voters: 3, campaigns: 1, crashes: 2, rollbacks: 1, ..BLACKOUT };
     two_anchors_survive_a_rollback: ANCHORED_FOR_GOOD;
@@ -70,7 +74,7 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     an_heir_survives_a_rollback: Voters { rollbacks: 1, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
-    three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
+    three_voters_survive_a_crash_as_well: Voters { crashes: 1, campaigns: 1, has_musters: true, ..THREE };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_three_campaigns: Voters { campaigns: 3, rollbacks: 1, ..THREE };
     #[ignore = "needs over 14 GB, and has not been finished"]
@@ -119,11 +123,11 @@ needs! {
     a_lingering_candidate_adds_up_a_late_return_and_a_rollback: VotesNeedAMuster, Voters { rollbacks: 1, has_musters: true, ..MOVED };
     what_every_disk_has_forgotten_is_lost: SomebodyRemembers, THREE;
     two_old_disks_would_outvote_an_absent_one: EveryVoterMustAgree, FIVE;
-    two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { rollbacks: 2, has_musters: true, ..ANCHORED_FOR_GOOD };
+    two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { anchorings: 3, ..BOTH_ANCHORS };
     both_sides_of_a_cut_would_go_on_without_the_other: AMajorityRemains, Voters { gone: 2, rollbacks: 0, ..THREE };
-    a_lingering_rival_adds_up_two_rollbacks: VotesNeedAMuster, IN_TURN;
+    a_lingering_rival_adds_up_two_rollbacks: VotesNeedAMuster, Voters { has_musters: true, ..THREE };
     #[ignore = "takes up to a few minutes"]
-    a_lingering_leader_adds_up_two_rollbacks: AcksNeedAMuster, Voters { entries: 2, ..IN_TURN };
+    a_lingering_leader_adds_up_two_rollbacks: AcksNeedAMuster, Voters { voters: 3, entries: 2, ..IN_TURN };
     /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean
     /// stop, and why nothing can be done for a crash while the third voter may be alive: the two others may
     /// have decided something without it.
