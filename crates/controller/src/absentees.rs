@@ -1,9 +1,9 @@
-//! Going on without a broker that is down. Until then, an election among restarted replicas waits for it.
+//! Going on without a broker that is down or demoted. Until then, an election among restarted replicas waits for it.
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
-use shoal_metadata::{Record, Refusal, RefusalKind};
+use shoal_base::{BrokerId, mark};
+use shoal_metadata::{Partition, Record, Refusal, RefusalKind};
 
 use crate::draft::Draft;
 
@@ -22,6 +22,21 @@ pub fn give_up_on_request(draft: &mut Draft, id: BrokerId, since: Duration) -> R
     }
     give_up(draft, id, "an operator says so");
     Ok(())
+}
+
+/// For a partition that has failed to elect. Returns whether it now waits for fewer.
+pub fn give_up_overdue(draft: &mut Draft, partition: &Partition) -> bool {
+    let image = draft.image();
+    let Some(wait) = image.settings().gone_after else { return false };
+    let mut overdue = image.awaited_by(partition);
+    overdue.retain(|&id| {
+        image.broker(id).is_some_and(|it| draft.history.unchanged_for(it, wait) <= draft.now())
+    });
+    for &id in &overdue {
+        mark!("controller: a broker is given up after the wait that was set");
+        give_up(draft, id, "auto.gone.after.ms has passed");
+    }
+    !overdue.is_empty()
 }
 
 fn give_up(draft: &mut Draft, id: BrokerId, why: &str) {

@@ -35,6 +35,7 @@ pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
     Joined,
+    Resumed,
     Restarted,
     Restored,
     ChangedDisk,
@@ -47,6 +48,7 @@ impl Change {
     fn in_words(self) -> &'static str {
         match self {
             Self::Joined => "joined",
+            Self::Resumed => "restarted, and lost nothing",
             Self::Restarted => "restarted, and must be vouched for",
             Self::Restored => "restarted with a restored or copied disk, and must be vouched for",
             Self::ChangedDisk => "restarted with an empty or a different disk",
@@ -57,16 +59,22 @@ impl Change {
     }
 }
 
+/// Of several in one decision, the first that casts doubt counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restart {
+    /// Its replicas keep their standings. Only its epochs as a leader end.
+    Heir,
+    InDoubt {
+        last_disk: Option<DiskId>,
+    },
+}
+
 /// Decides on those of the requests that are about their sender as a whole.
 pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     let (mut changes, mut restarted) = (Vec::new(), FxHashMap::default());
     for (from, request) in requests {
         if let Some(change) = judge(draft.image(), *from, request) {
-            if let (Change::Restarted | Change::ChangedDisk, Some(before)) =
-                (change, draft.image().broker(from.id))
-            {
-                restarted.entry(from.id).or_insert(before.registration.disk_id());
-            }
+            let last_disk = draft.image().broker(from.id).and_then(|it| it.registration.disk_id());
             if let Request::Register { registration, .. } = request {
                 disks::register(draft, registration);
             }
@@ -77,8 +85,17 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
                 _ => (Duty::Serving, ""),
             };
             draft.set_duty(from.id, duty, cause.to_owned());
-            let is_restored = change == Change::Restarted && draft.image().may_be_old(from.id);
-            changes.push((if is_restored { Change::Restored } else { change }, from.id));
+            let is_restored =
+                matches!(change, Change::Resumed | Change::Restarted) && draft.image().may_be_old(from.id);
+            let change = if is_restored { Change::Restored } else { change };
+            if matches!(change, Change::Resumed | Change::Restarted | Change::Restored | Change::ChangedDisk)
+            {
+                let restart = restarted.entry(from.id).or_insert(Restart::Heir);
+                if *restart == Restart::Heir && change != Change::Resumed {
+                    *restart = Restart::InDoubt { last_disk };
+                }
+            }
+            changes.push((change, from.id));
         }
     }
     if changes.is_empty() {
@@ -117,8 +134,8 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces } = request {
-        return (registration.id == from.id).then(|| register(image, registration, *replaces))?;
+    if let Request::Register { registration, replaces, is_heir } = request {
+        return (registration.id == from.id).then(|| register(image, registration, *replaces, *is_heir))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     match (request, broker.health.duty) {
@@ -129,22 +146,27 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
     }
 }
 
-fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<Change> {
+fn register(
+    image: &Image,
+    new: &Registration,
+    replaces: Option<Incarnation>,
+    is_heir: bool,
+) -> Option<Change> {
     let registered = image.broker(new.id).map(Broker::incarnation);
     let change = match image.broker(new.id) {
         Some(before) if before.registration.disk_id() != new.disk_id() => Change::ChangedDisk,
+        Some(_) if is_heir => Change::Resumed,
         Some(_) => Change::Restarted,
         None => Change::Joined,
     };
     (registered == replaces && registered != Some(new.incarnation)).then_some(change)
 }
 
-/// Settles every partition that has a `changed` broker in sync. The `restarted` are among those, each with
-/// the disk of its last run.
+/// Settles every partition that has a `changed` broker in sync. The `restarted` are among those.
 pub fn sweep(
     draft: &mut Draft,
     changed: &FxHashSet<BrokerId>,
-    restarted: &FxHashMap<BrokerId, Option<DiskId>>,
+    restarted: &FxHashMap<BrokerId, Restart>,
 ) -> Tally {
     let mut tally = Tally::default();
     if changed.is_empty() {
@@ -158,11 +180,18 @@ pub fn sweep(
         let mut after = before.clone();
         for replica in &mut after.replicas {
             if replica.is_in_sync()
-                && let Some(&last_disk) = restarted.get(&replica.broker)
+                && let Some(&Restart::InDoubt { last_disk }) = restarted.get(&replica.broker)
             {
                 replica.standing = Standing::Suspect;
                 replica.missing_disk = missing_disk(&image, replica, last_disk);
             }
+        }
+        if before.leader.is_some_and(|leader| restarted.get(&leader) == Some(&Restart::Heir)) {
+            // Its followers may hold records of this epoch that it had not synced, and they have their links already.
+            let has_stayed = |broker| !restarted.contains_key(&broker) && draft.is_serving(broker);
+            after.leader = leadership::successor(draft, &after, has_stayed);
+            after.epoch = before.epoch.next();
+            mark!("controller: a leader restarts, and stays trusted");
         }
         leadership::settle(draft, id.topic, &mut after);
         health::make_way_for_restarted(draft, &mut after);

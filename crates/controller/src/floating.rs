@@ -90,7 +90,11 @@ impl Floating {
         }
         Some(match claim.is_return() {
             true => Request::Return,
-            false => Request::Register { registration: claim.registration.clone(), replaces: claim.replaces },
+            false => Request::Register {
+                registration: claim.registration.clone(),
+                replaces: claim.replaces,
+                is_heir: claim.is_heir,
+            },
         })
     }
 

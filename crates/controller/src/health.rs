@@ -160,7 +160,7 @@ fn readmit(draft: &mut Draft, id: BrokerId) {
 
 /// A demoted broker still leads a settled partition only if every serving member of the ISR has restarted, and it
 /// may be unable to vouch for them. If two of them have their disks, the partition gets a leaderless epoch instead,
-/// in which they can vouch for each other, just as they would if the leader were dead.
+/// in which one of them wins if it has all that the leader may have committed.
 pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
     if partition.leader.is_some_and(|leader| must_make_way(draft, partition, leader)) {
         mark!("controller: a demoted leader makes way for restarted replicas");

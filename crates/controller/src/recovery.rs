@@ -1,17 +1,14 @@
 //! Electing a leader when every live member of the in-sync set has restarted.
 //!
-//! Any one of them may have come back with an old disk, but of two at least one holds every acknowledged
-//! write, and the higher (stamp, end) tells which. Only reports made in the leaderless epoch count, since
-//! no log can grow once its owner has seen that epoch.
+//! Any number of them may have come back with old disks. So every member must report, however long that takes: if
+//! one still holds every acknowledged write, so does the log with the highest (stamp, end). Only reports made in the
+//! leaderless epoch count, since no log can grow once its owner has seen that epoch.
 //!
-//! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
-//! every member has reported. If all are blank, even a single copy, it waits for a disk to return, or for an operator.
-//!
-//! Nor do two copies vouch for each other if both of their disks may be old, by the metadata or by the reports about any
-//! partition. They wait for every member too. A disk that is known to have gone back is no better than a blank one when it comes to that.
+//! A member that is [gone](crate::absentees) is not waited for, as long as another has a disk that nothing speaks
+//! against. If all are blank or have gone back, even a single copy, the election waits for a disk or for an override.
 //!
 //! Replicas that are out of sync or have been removed cannot win, but they are heard: nobody wins who lacks what one of them
-//! knows to be committed.
+//! knows to be committed. The former are waited for like members, and the latter only while they serve.
 //!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
@@ -19,25 +16,18 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::mem;
-use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Sender, mark};
 use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
-use crate::{disks, floors, leadership, lineages, words};
+use crate::{absentees, disks, floors, leadership, lineages, words};
 
-/// How long two reports wait for that of a third member, even if it is down. If both came
-/// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
-///
-/// If earlier controllers have already listened for half of it, their successor listens for the other half. That half is
-/// never cut short, since the third member needs time to find the successor.
-const WAIT_FOR_ALL: Duration = LogReport::HALF_WAIT.saturating_mul(2);
 const EPOCH_LEAP: i32 = 10_000;
 /// An election among restarted replicas skips fewer epochs than this, at random. Brokers that are restored from a backup
 /// would otherwise begin the very epoch with which the lost history began, and logs with equal epochs pass for equal.
@@ -56,23 +46,14 @@ pub struct Reports {
 struct Heard {
     from: Sender,
     report: LogReport,
-    /// When this run first reported in this epoch.
-    since: Moment,
-    /// Whether it had waited half by then.
-    had_waited_half: bool,
 }
 
 impl Reports {
     pub fn hear(&mut self, draft: &Draft, from: Sender, reports: &[LogReport]) {
         for &report in reports.iter().filter(|report| counts(draft.image(), from, report)) {
             let heard = self.heard.entry(report.partition).or_default();
-            let repeated = heard.iter().find(|it| it.from == from && it.report.epoch == report.epoch);
-            let (since, had_waited_half) = repeated
-                .map_or((draft.now(), report.has_waited_half), |earlier| {
-                    (earlier.since, earlier.had_waited_half)
-                });
             heard.retain(|earlier| earlier.from.id != from.id);
-            heard.push(Heard { from, report, since, had_waited_half });
+            heard.push(Heard { from, report });
             self.stirred.push(report.partition);
         }
     }
@@ -88,9 +69,11 @@ impl Reports {
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
-            let is_shunned =
-                |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
-            let Some((winner, report)) = self.winner(draft, id, &before, is_shunned) else { continue };
+            let mut outcome = self.winner(draft, resignations, id, &before);
+            if outcome.is_none() && absentees::give_up_overdue(draft, &before) {
+                outcome = self.winner(draft, resignations, id, &before);
+            }
+            let Some((winner, report)) = outcome else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
@@ -184,7 +167,7 @@ impl Reports {
 
     /// Whether the replica has reported a copy that is not blank, and that reaches no further than the winner's.
     fn is_witness(&self, image: &Image, id: PartitionId, replica: &Replica, winner: &LogReport) -> bool {
-        let report = self.of(image, id, replica.broker).filter(|report| reach(report) <= reach(winner));
+        let report = self.of(image, id, replica.broker).filter(|report| report.reach() <= winner.reach());
         report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
     }
 
@@ -198,15 +181,6 @@ impl Reports {
         })
     }
 
-    fn has_waited(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> bool {
-        let heard = || self.current(draft.image(), id);
-        let of_replicas = || heard().filter(|it| partition.replica(it.from.id).is_some());
-        let has_lasted = |it: &Heard, wait| draft.now() - it.since >= wait;
-        heard().any(|it| has_lasted(it, WAIT_FOR_ALL))
-            || of_replicas().all(|it| it.had_waited_half)
-                && of_replicas().any(|it| has_lasted(it, LogReport::HALF_WAIT))
-    }
-
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
@@ -214,18 +188,18 @@ impl Reports {
     fn winner(
         &self,
         draft: &Draft,
+        resignations: &Resignations,
         id: PartitionId,
         partition: &Partition,
-        is_shunned: impl Fn(BrokerId) -> bool,
     ) -> Option<(BrokerId, LogReport)> {
-        let (best, report) = self.furthest(draft, id, partition, |_| true)?;
-        if !is_shunned(best) {
-            return Some((best, report));
+        let is_silent = |broker| draft.is_serving(broker) && self.of(draft.image(), id, broker).is_none();
+        if partition.in_sync().chain(draft.image().outsiders(id)).any(is_silent) {
+            return None;
         }
-        let mut serving = partition.in_sync().filter(|&broker| draft.is_serving(broker));
-        let have_reported = serving.all(|broker| self.of(draft.image(), id, broker).is_some());
+        let is_shunned =
+            |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
         self.furthest(draft, id, partition, |broker| !is_shunned(broker))
-            .or(have_reported.then_some((best, report)))
+            .or_else(|| self.furthest(draft, id, partition, |_| true))
     }
 
     /// The furthest log among the live members that are `allowed`, if the reports show that it holds every
@@ -243,42 +217,36 @@ impl Reports {
         let live = || members().filter(|member| image.is_live(member.broker) && allowed(member.broker));
         let candidates = live().filter_map(|member| Some((member.broker, report(member)?)));
         // Of equal logs the one that has promised most, since any other would keep its readers waiting for a compaction.
-        let (winner, furthest) = candidates.min_by_key(|(_, it)| Reverse((reach(it), it.promised)))?;
+        let (winner, furthest) = candidates.min_by_key(|(_, it)| Reverse((it.reach(), it.promised)))?;
 
         // A log yields to one that held all it had committed, which a blank one has since lost. But if two members
         // have kept their disks and have never caught up with a leader, nothing has ever been acknowledged.
         let yields = |member: &Replica| report(member).is_some_and(|it| it.end == LogReport::YIELDS);
-        let is_new = |it: &&Replica| {
-            it.missing_disk.is_none() && !image.may_be_old(it.broker) && report(it).is_some() && !yields(it)
-        };
-        if furthest.is_blank()
-            && members().any(yields)
-            && members().filter(is_new).count() < Partition::WITNESSES
-        {
+        let is_new = |it: &&Replica| image.has_sound_disk(it) && report(it).is_some() && !yields(it);
+        if furthest.is_blank() && members().any(yields) && members().filter(is_new).count() < 2 {
             return None;
         }
 
-        let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
-        let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
-        let has_waited = self.has_waited(draft, id, partition);
-        let mut outsiders = image.outsiders(id).filter(|&broker| draft.is_serving(broker));
-        if !has_waited && outsiders.any(|broker| self.of(image, id, broker).is_none())
-            || self.is_contradicted(image, id, &furthest)
-        {
+        if self.is_contradicted(image, id, &furthest) {
             return None;
         }
-        let wins = if members().all(|member| covered(member).is_some()) {
+        let is_covered = |member: &Replica| report(member).is_some_and(|its| furthest.covers(&its));
+        let holds_all = |it: &Replica| it.standing == Standing::Trusted && !yields(it);
+        let wins = if members().any(|member| holds_all(member) && is_covered(member)) {
+            true
+        } else if partition.holders().any(|it| self.of(image, id, it).is_none() && !image.is_gone(it)) {
+            mark!("controller: restarted replicas wait for one that is down", if !image.awaited_by(partition).is_empty());
+            false
+        } else if members().all(is_covered) {
             !image.has_only_forgetful_disks(partition)
         } else {
-            // No controller can know that one which is down did not lose its power with the others, and is not starting.
-            let may_report = |member: &Replica| !image.is_live(member.broker) || allowed(member.broker);
-            let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
-            mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);
-            members().filter(is_witness).count() >= Partition::WITNESSES
-                && has_sound_disk
-                && (has_waited || members().all(|member| report(member).is_some() || !may_report(member)))
+            let is_evidence = |member: &Replica| {
+                image.has_sound_disk(member) && report(member).is_some_and(|its| !its.is_blank())
+            };
+            members().all(|member| is_covered(member) || image.is_gone(member.broker))
+                && members().any(|member| is_covered(member) && is_evidence(member))
         };
-        mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
+        mark!("controller: an election does without a broker that is gone", if wins && partition.in_sync().any(|it| image.is_gone(it)));
         wins.then_some((winner, furthest))
     }
 }
@@ -286,11 +254,6 @@ impl Reports {
 /// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.
 pub fn leap_past(epoch: LeaderEpoch) -> LeaderEpoch {
     LeaderEpoch(epoch.0.saturating_add(EPOCH_LEAP))
-}
-
-/// What ranks logs.
-pub fn reach(report: &LogReport) -> (Option<LeaderEpoch>, Offset) {
-    (report.stamp, report.end)
 }
 
 fn counts(image: &Image, from: Sender, report: &LogReport) -> bool {

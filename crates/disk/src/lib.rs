@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
-pub use memo::{memo_path, remove_memos_under};
+pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
 

@@ -17,7 +17,7 @@ pub struct Memo {
 }
 
 /// Where the memo of the folder with this absolute path is. If two folders share it, only one has it at a time.
-pub fn memo_path(folder: &Path) -> PathBuf {
+fn memo_path(folder: &Path) -> PathBuf {
     let name = folder.to_string_lossy().replace(|it: char| !it.is_ascii_alphanumeric(), "-");
     format!("{FOLDER}/shoal{}", &name[name.len().saturating_sub(LONGEST_NAME)..]).into()
 }

@@ -70,6 +70,7 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_floating_ips_inherited", "Floating addresses that an heir holds for their owner.", inherited.count());
     let irreplaceable = status.brokers.iter().filter(|broker| broker.irreplaceable);
     page.gauge("shoal_cluster_brokers_irreplaceable", "Brokers for whose copies the others have no room.", irreplaceable.count());
+    page.gauge("shoal_cluster_brokers_awaited", "Absent brokers that an election waits for, until they return or `shoal gone`.", status.awaited.len());
     page.gauge("shoal_cluster_term", "Grows with every election of a controller.", sample.quorum.term);
     page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
     page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);

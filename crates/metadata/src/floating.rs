@@ -38,6 +38,7 @@ pub struct Claim {
     pub registration: Registration,
     /// The run that is on record under the sender's id. For a fenced broker that is its own.
     pub replaces: Option<Incarnation>,
+    pub is_heir: bool,
     /// The epoch in which the sender has added the address, with no former holder left to wait for.
     pub added_in: Option<u64>,
 }

@@ -58,10 +58,6 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// How many restarted copies must agree in an election that does not hear from every in-sync replica. It is not
-    /// the number that a write needs: one copy may be old, however few hold a write.
-    pub const WITNESSES: usize = 2;
-
     /// Every replica of an empty partition holds all of it.
     pub fn new(brokers: impl IntoIterator<Item = BrokerId>) -> Self {
         let replica = |broker| Replica::new(broker, Standing::Trusted, Motion::Staying);
@@ -85,6 +81,13 @@ impl Partition {
 
     pub fn in_sync(&self) -> impl Iterator<Item = BrokerId> + '_ {
         self.replicas.iter().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker)
+    }
+
+    /// Those that may hold an acknowledged write. One that is out of sync may have been dropped only a moment before the
+    /// others went down.
+    pub fn holders(&self) -> impl Iterator<Item = BrokerId> + '_ {
+        let holds = |it: &&Replica| it.is_in_sync() || it.motion != Motion::Arriving;
+        self.replicas.iter().filter(holds).map(|replica| replica.broker)
     }
 
     /// The in-sync replicas whose brokers have come back with an empty or a different disk.

@@ -26,6 +26,8 @@ pub enum Request {
     Register {
         registration: Registration,
         replaces: Option<Incarnation>,
+        /// The machine's memory shows that the disk of logs has lost nothing since that run.
+        is_heir: bool,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,
@@ -138,6 +140,9 @@ impl InSyncProposal {
     }
 }
 
+/// What ranks logs: a stamp, and an end.
+pub type Reach = (Option<LeaderEpoch>, Offset);
+
 /// How far a replica's synced log reaches, told during a leaderless epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogReport {
@@ -151,15 +156,22 @@ pub struct LogReport {
     /// The high watermark, as far as the log knows it.
     pub committed: Offset,
     pub end: Offset,
-    /// This run has made the report for [`Self::HALF_WAIT`], counting only time in which a controller answered it.
-    pub has_waited_half: bool,
+    /// Only a deposed leader can know of a [reach](Self::reach), short of its own, beyond which nothing was committed.
+    pub committed_within: Option<Reach>,
 }
 
 impl LogReport {
-    /// Half of the time for which an election waits for the reports that it can do without.
-    pub const HALF_WAIT: Duration = Duration::from_millis(2500);
     /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
     pub const YIELDS: Offset = -1;
+
+    pub fn reach(&self) -> Reach {
+        (self.stamp, self.end)
+    }
+
+    /// Whether this log has every record of the other that may have been committed.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.reach() >= other.reach() || other.committed_within.is_some_and(|it| self.reach() >= it)
+    }
 
     /// Whether the log has never caught up with any leader, as when its disk is new or older than its topic.
     pub fn is_blank(&self) -> bool {

@@ -1,10 +1,10 @@
 //! Why a partition has no leader, in words for an operator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, PartitionId};
 
-use crate::{Image, Partition};
+use crate::{Duty, Image, Partition, Replica};
 
 impl Image {
     /// The brokers that may hold a log of the partition, and are not in sync. They cannot win an election, but are heard.
@@ -14,13 +14,41 @@ impl Image {
         behind.chain(self.leftovers(id).map(|(broker, _)| broker))
     }
 
+    /// Whether nothing shows that the replica's disk has lost anything.
+    pub fn has_sound_disk(&self, replica: &Replica) -> bool {
+        replica.missing_disk.is_none() && !self.may_be_old(replica.broker)
+    }
+
+    /// The absent holders of a partition that has no leader, and could elect one if they were gone.
+    pub fn awaited_by(&self, partition: &Partition) -> Vec<BrokerId> {
+        let is_absent = |broker| self.duty(broker).is_some_and(Duty::is_absent);
+        let could_lead = |it: &Replica| it.is_in_sync() && !is_absent(it.broker) && self.has_sound_disk(it);
+        let could_elect = || match partition.in_sync().any(is_absent) {
+            true => partition.replicas.iter().any(could_lead),
+            false => !self.has_only_forgetful_disks(partition),
+        };
+        match partition.leader.is_none() && could_elect() {
+            true => partition.holders().filter(|&it| is_absent(it) && !self.is_gone(it)).collect(),
+            false => Vec::new(),
+        }
+    }
+
+    /// All such brokers, each with the number of partitions that wait for it.
+    pub fn awaited(&self) -> BTreeMap<BrokerId, usize> {
+        let mut counts = BTreeMap::new();
+        for broker in self.partitions().flat_map(|(_, partition)| self.awaited_by(partition)) {
+            *counts.entry(broker).or_default() += 1;
+        }
+        counts
+    }
+
     /// `None` if the partition has a leader.
     pub fn waiting_for(&self, id: PartitionId) -> Option<String> {
         let partition = self.partition(id).filter(|partition| partition.leader.is_none())?;
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(|&broker| self.is_live(broker));
         let blank: Vec<_> = partition.blank().collect();
         let came_back = format!("{} came back with an empty or a different disk", list(&blank, "and"));
-        let others_up = up.iter().filter(|broker| !blank.contains(broker)).count();
+        let awaited = self.awaited_by(partition);
         let if_this_lasts = match Vec::from_iter(self.outsiders(id).filter(|&it| self.is_live(it))).as_slice()
         {
             [] => String::new(),
@@ -36,25 +64,29 @@ impl Image {
             format!(
                 "waiting for a newer disk: {all} came back with less than before, and no other copy was in sync"
             )
-        } else if !blank.is_empty() && !down.is_empty() && others_up < Partition::WITNESSES {
+        } else if !blank.is_empty() && !down.is_empty() {
             format!("waiting for {} to return, which may hold more: {came_back}", list(&down, "or"))
         } else if !up.is_empty() && !down.is_empty() && up.iter().all(|&broker| self.may_be_old(broker)) {
             let (down, up) = (list(&down, "or"), list(&up, "and"));
             format!(
                 "waiting for {down} to return, which may hold more: {up} came back with a restored or copied disk"
             ) + &if_this_lasts
-        } else if up.len() >= Partition::WITNESSES || down.is_empty() {
+        } else if up.is_empty() {
+            format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
+        } else if awaited.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
             let hearing = match down.is_empty() {
                 true => hearing,
                 false => format!("{hearing}, or for {} to return if a log is blank", list(&down, "or")),
             };
             hearing + &if_this_lasts
-        } else if up.is_empty() {
-            format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
         } else {
-            let (down, up) = (list(&down, "or"), list(&up, "and"));
-            format!("waiting for {down} to return: {up} has restarted or found damage, and may lack writes")
+            let present = Vec::from_iter(up.into_iter().filter(|it| !awaited.contains(it)));
+            let has = if present.len() == 1 { "has" } else { "have" };
+            let (awaited, present) = (list(&awaited, "and"), list(&present, "and"));
+            format!(
+                "waiting for {awaited} to return: {present} {has} restarted or found damage, and may lack writes"
+            )
         })
     }
 }

@@ -12,6 +12,8 @@ const ROLLBACK: Replicas = Replicas {
     elections: 1,
     set_changes: 1,
     crashes: 0,
+    process_crashes: 0,
+    absentees: 0,
     rollbacks: 1,
     replacements: 0,
     damages: 0,
@@ -23,6 +25,8 @@ const CRASH_AND_ROLLBACK: Replicas = Replicas { set_changes: 0, crashes: 1, ..RO
 /// one may be taken back at any moment.
 const SLOW_BROKER_OUT: Replicas = Replicas { third_begins_out: true, crashes: 1, ..ROLLBACK };
 const TWO_ROLLBACKS: Replicas = Replicas { rollbacks: 2, ..ROLLBACK };
+const HEIR: Replicas = Replicas { set_changes: 0, process_crashes: 1, ..ROLLBACK };
+const ABSENTEE: Replicas = Replicas { set_changes: 0, absentees: 1, ..ROLLBACK };
 const TWO_ELECTIONS: Replicas = Replicas { elections: 2, rollbacks: 0, ..ROLLBACK };
 const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes: 0, ..ROLLBACK };
 const CRASHING_PAIR: Replicas = Replicas { writes: 1, crashes: 1, ..PAIR };
@@ -34,13 +38,27 @@ holds! {
     writes_survive_damage: DAMAGE;
     writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
     writes_survive_a_lost_rack_and_a_rollback_while_a_slow_broker_is_out: SLOW_BROKER_OUT;
-    writes_survive_two_rollbacks_in_turn: TWO_ROLLBACKS;
+    writes_survive_two_rollbacks_at_once_or_in_turn: TWO_ROLLBACKS;
+    writes_survive_an_heir_and_a_rollback: HEIR;
+    writes_survive_a_rollback_beside_a_broker_that_is_gone: ABSENTEE;
     writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
     writes_survive_two_new_disks_at_once: TWO_NEW_DISKS;
     writes_survive_two_new_disks_and_a_crash_of_the_third: Replicas { set_changes: 0, crashes: 1, ..TWO_NEW_DISKS };
     nobody_leads_after_three_new_disks: Replicas { set_changes: 0, replacements: 3, ..TWO_NEW_DISKS };
     a_pair_survives_a_rollback_and_three_elections: PAIR;
     a_pair_survives_damage_and_three_elections: DAMAGED_PAIR;
+    #[ignore = "takes up to a few minutes"]
+    writes_survive_two_rollbacks_and_a_crash_of_the_third: Replicas { rollbacks: 2, ..CRASH_AND_ROLLBACK };
+    #[ignore = "takes up to a few minutes"]
+    writes_survive_an_heir_a_rollback_and_a_new_member: Replicas { set_changes: 1, ..HEIR };
+    #[ignore = "takes up to a few minutes"]
+    writes_survive_an_absentee_a_rollback_and_a_new_member: Replicas { set_changes: 1, ..ABSENTEE };
+    #[ignore = "takes up to a few minutes"]
+    writes_survive_three_rollbacks: Replicas { set_changes: 0, rollbacks: 3, ..ROLLBACK };
+    #[ignore = "takes up to a few minutes"]
+    writes_survive_two_rollbacks_and_two_elections: Replicas { elections: 2, set_changes: 0, ..TWO_ROLLBACKS };
+    #[ignore = "takes up to a few minutes"]
+    a_pair_survives_an_heir_as_well: Replicas { writes: 1, process_crashes: 1, ..PAIR };
     #[ignore = "takes up to a few minutes"]
     a_pair_survives_a_crash_as_well: CRASHING_PAIR;
     #[ignore = "takes up to a few minutes"]
@@ -64,7 +82,7 @@ needs! {
     old_acknowledgements_would_vouch_for_a_restored_disk: ProgressIsOfAnIncarnation, ROLLBACK;
     an_acknowledged_write_would_be_missing_from_a_report: AcksAwaitTheSync, CRASH_AND_ROLLBACK;
     a_holder_would_be_outranked_for_want_of_its_stamp: WatermarkAwaitsStamps, CRASHING_PAIR;
-    a_suspect_would_report_without_the_write: WatermarkAwaitsSuspects, CRASH_AND_ROLLBACK;
+    a_suspect_would_report_without_the_write: WatermarkAwaitsSuspects, Replicas { rollbacks: 0, absentees: 2, ..CRASH_AND_ROLLBACK };
     a_member_would_be_admitted_behind_the_leaders_back: WatermarkAwaitsProposed, ROLLBACK;
     a_member_would_join_without_this_epochs_writes: JoiningNeedsTheWatermark, ROLLBACK;
     /// Execution 6.
@@ -75,9 +93,11 @@ needs! {
     a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
     dropping_slow_followers_would_leave_one_disk_to_forget: DropsLeaveTwoTrusted, Replicas { set_changes: 2, ..ROLLBACK };
     a_slow_broker_would_be_taken_back_without_the_write: JoiningNeedsTheWatermark, SLOW_BROKER_OUT;
-    a_restored_disk_would_win_while_the_other_rack_is_down: ElectionTakesTwoReports, SLOW_BROKER_OUT;
-    a_restored_disk_would_win_alone: ElectionTakesTwoReports, ROLLBACK;
-    two_empty_disks_would_outvote_the_last_copy: NewDisksAreNoEvidence, TWO_NEW_DISKS;
+    two_restored_disks_would_outvote_an_absent_one: EveryMemberReports, Replicas { set_changes: 0, ..TWO_ROLLBACKS };
+    a_memo_would_vouch_for_a_restored_disk: MemosAreCompared, ROLLBACK;
+    a_second_restart_would_clear_a_restored_disk: HeirsContinueTheRecord, HEIR;
+    a_leader_would_make_way_for_a_restored_disk: WinnersHoldTheWatermark, ROLLBACK;
+    so_would_one_that_has_committed_nothing: WinnersHoldWhatCameBefore, PAIR;
     two_empty_disks_would_lead_if_they_alone_were_in_sync: SomeMemberKeepsItsDisk, TWO_NEW_DISKS;
     /// Execution 7.
     an_old_report_would_lose: ReportsAreOfTheEpoch, ROLLBACK;
@@ -88,5 +108,5 @@ needs! {
     a_log_would_be_cut_after_its_admission: CutAwaitsItsRecord, DAMAGE;
     a_damaged_log_would_be_vouched_for_and_then_cut: VouchingAwaitsTheCut, DAMAGE;
     a_cut_log_would_win_on_its_stamp: CutClearsTheStamp, DAMAGED_PAIR;
-    two_disks_at_once_are_too_many: ForgetfulWhileSuspect, TWO_ROLLBACKS;
+    every_member_at_once_is_too_many: ForgetfulWhileSuspect, TWO_ROLLBACKS;
 }

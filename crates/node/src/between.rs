@@ -34,7 +34,10 @@ pub enum ToData {
 
 pub enum FromData {
     /// Comes first: the logs on this disk have been recovered.
-    Recovered(LogDisk),
+    Recovered {
+        disk: LogDisk,
+        heir_of: Vec<shoal_base::Incarnation>,
+    },
     Ask(Request),
     Admin(u64, Admin, Option<Warrant>),
     Suspect(BrokerId),

@@ -86,8 +86,9 @@ pub struct DataPlane {
 impl DataPlane {
     /// Blocks while it reads the journal.
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
-        let store = Store::recover_with(disk, limits)?;
+        let mut store = Store::recover_with(disk, limits)?;
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
+        let heir_of = store.begin_run(disk, config.registration.incarnation)?;
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
         Ok(Self {
@@ -100,7 +101,7 @@ impl DataPlane {
             congested: false,
             is_shedding: false,
             modes: Modes::default(),
-            outputs: vec![DataOutput::Control(FromData::Recovered(disk))],
+            outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
         })

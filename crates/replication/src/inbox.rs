@@ -136,7 +136,7 @@ impl Replicas {
                 },
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
                     Some(role) if matches!(&*role, Role::Leader(ours) if ours.epoch < epoch) => {
-                        std::mem::replace(role, Role::Superseded { epoch, leader }).end(cx);
+                        role.supersede(cx, epoch, leader);
                     }
                     _ => {}
                 },

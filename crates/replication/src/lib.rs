@@ -20,7 +20,6 @@ mod echo;
 mod expiry;
 mod follower;
 mod frames;
-mod hearing;
 mod inbox;
 mod inheritance;
 mod isolation;

@@ -2,7 +2,7 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, Now, PartitionId};
-use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip, Standing};
 use shoal_storage::Log;
 
 use crate::Replicas;
@@ -52,7 +52,7 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
         promised: log.promised(),
         committed,
         end,
-        has_waited_half: false,
+        committed_within: None,
     }
 }
 
@@ -103,16 +103,17 @@ impl Replicas {
         let cx = &mut self.cx;
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
-            Some(Role::Leaderless { epoch, written, asked, hearing }) => {
-                if cx.store.synced() >= *written && asked.again(cx) {
+            Some(Role::Leaderless { epoch, written, asked, committed_within }) => {
+                // A trusted log could be elected as it is, so a disk that hangs need not keep the others waiting.
+                let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.standing);
+                if (cx.store.synced() >= *written || ours() == Some(Standing::Trusted)) && asked.again(cx) {
                     let mut report = report_of(id, *epoch, cx.log(id));
-                    report.has_waited_half = hearing.note_report(cx);
+                    report.committed_within = *committed_within;
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
                     asks.reports.push(report);
                 }
-                asks.needs_echo |= hearing.awaits_echo(cx);
                 true
             }
             _ => false,

@@ -1,13 +1,12 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
 use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, Retention};
-use shoal_metadata::{Delta, Floor, Image, Lineage, LogDisk, Partition};
+use shoal_metadata::{Delta, Floor, Image, Lineage, LogDisk, Partition, Reach};
 use shoal_storage::{Label, Log, Ticket};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
-use crate::hearing::Hearing;
 use crate::leader::Leader;
 use crate::message::Message;
 use crate::safekeeping::{delete_before, is_of_another_topic};
@@ -20,20 +19,28 @@ pub enum Role {
         epoch: LeaderEpoch,
         written: Ticket,
         asked: Asked,
-        hearing: Hearing,
+        committed_within: Option<Reach>,
     },
     /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
     Superseded {
         epoch: LeaderEpoch,
         leader: Option<BrokerId>,
+        committed_within: Option<Reach>,
     },
 }
 
 impl Role {
-    fn new(cx: &mut Context, id: PartitionId, partition: &Partition) -> Self {
+    fn new(
+        cx: &mut Context,
+        id: PartitionId,
+        partition: &Partition,
+        committed_within: Option<Reach>,
+    ) -> Self {
         let epoch = partition.epoch;
         match partition.leader {
-            Some(leader) if leader == cx.me.id => Self::Leader(Box::new(Leader::new(cx, id, epoch))),
+            Some(leader) if leader == cx.me.id => {
+                Self::Leader(Box::new(Leader::new(cx, id, epoch, committed_within)))
+            }
             Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader)),
             None => {
                 cx.watched.push(id);
@@ -41,7 +48,7 @@ impl Role {
                     epoch,
                     written: cx.store.written(),
                     asked: Asked::default(),
-                    hearing: Hearing::default(),
+                    committed_within,
                 }
             }
         }
@@ -59,8 +66,24 @@ impl Role {
     /// A peer has told us that our epoch is over, and not who follows.
     pub fn stop_leading(&mut self, cx: &mut Context) {
         if let Self::Leader(ours) = self {
-            let superseded = Self::Superseded { epoch: ours.epoch.next(), leader: None };
-            std::mem::replace(self, superseded).end(cx);
+            let epoch = ours.epoch.next();
+            self.supersede(cx, epoch, None);
+        }
+    }
+
+    pub fn supersede(&mut self, cx: &mut Context, epoch: LeaderEpoch, leader: Option<BrokerId>) {
+        let committed_within = self.committed_within();
+        std::mem::replace(self, Self::Superseded { epoch, leader, committed_within }).end(cx);
+    }
+
+    /// What we know from having led. It holds until we follow, since nothing is committed without a member's stamp.
+    fn committed_within(&self) -> Option<Reach> {
+        match self {
+            Self::Leader(leader) => Some(leader.committed_within),
+            Self::Follower(_) => None,
+            Self::Leaderless { committed_within, .. } | Self::Superseded { committed_within, .. } => {
+                *committed_within
+            }
         }
     }
 
@@ -131,6 +154,7 @@ impl Replicas {
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
             |role: &Role| !is_leftover && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
+        let committed_within = self.roles.get(&id).filter(|_| !is_leftover).and_then(Role::committed_within);
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
@@ -164,7 +188,9 @@ impl Replicas {
         self.plan_verification(id, partition);
         self.note_take_over(id);
         let cx = &mut self.cx;
-        if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
+        if let Role::Leader(leader) =
+            self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
+        {
             leader.handle_metadata(cx, partition, &topic.config);
         }
     }

@@ -157,7 +157,7 @@ impl Replicas {
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.
     pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {
         let (leader, epoch) = match self.roles.get(&id) {
-            Some(&Role::Superseded { epoch, leader }) => (leader?, epoch),
+            Some(&Role::Superseded { epoch, leader, .. }) => (leader?, epoch),
             _ => self
                 .cx
                 .image

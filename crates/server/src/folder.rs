@@ -39,7 +39,7 @@ impl Folder {
         format.map_or(Ok(()), |found| check_format(path, found))?;
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
-        let (mut metadata, logs) = (disk("metadata")?, disk("logs")?.keeping_open(open_files.logs()));
+        let (mut metadata, mut logs) = (disk("metadata")?, disk("logs")?.keeping_open(open_files.logs()));
         check_mark(&path.join("metadata"), &metadata)?;
         check_mark(&path.join("logs"), &logs)?;
 
@@ -56,7 +56,7 @@ impl Folder {
                 return Err(Error::InnerFolderLocked(path.join(name)));
             }
         }
-        if let Err(why) = metadata.keep_memos() {
+        if let Err(why) = metadata.keep_memos().and(logs.keep_memos()) {
             tracing::info!("no memos are kept in /dev/shm ({why}), so every restart counts as a reboot");
         }
         if format.is_none() {

@@ -143,6 +143,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         let unusable = |why| Error::Folder { path: config.data_dir.clone(), why };
         folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
+    let with_memos = [metadata.clone(), logs.clone()];
     let data_thread = move || {
         // The control thread goes on meanwhile, so a voter that waits here still votes.
         let recover = || DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs);
@@ -160,11 +161,11 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
-    // The reason may be that the machine was put back to a snapshot, and its memo with it.
+    // The reason may be that the machine was put back to a snapshot, and its memos with it.
     let outcome =
         ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
             .run();
-    outcome.inspect_err(|_| metadata.discard_memo())
+    outcome.inspect_err(|_| with_memos.iter().for_each(|disk| disk.discard_memo()))
 }
 
 impl Config {

@@ -45,7 +45,13 @@ impl Sim {
     /// What a reboot does to a broker that is down, but for the silence: its next run finds no memo.
     pub fn clear_memory(&self, broker: BrokerId) {
         info!("* b{broker}'s machine forgets its memos");
-        self.world().machine(broker).device(Drive::Metadata).disk.discard_memo();
+        self.world().machine(broker).discard_memos();
+    }
+
+    /// Until this, every start finds the memo of its logs gone, so that a mere crash makes its replicas suspects.
+    pub fn keep_memos_of_logs(&self) {
+        info!("* the machines keep the memos of their logs");
+        self.world().machines.iter_mut().for_each(|machine| machine.keeps_memo_of_logs = true);
     }
 
     /// SIGSTOP. Its kernel goes on answering.
@@ -373,7 +379,8 @@ impl Sim {
     pub fn copy_disks(&self, broker: BrokerId) -> Backup {
         info!("* b{broker}'s disks are copied");
         let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
-        Backup { broker, disks, memo: self.world().machine(broker).device(Drive::Metadata).disk.memo() }
+        let memos = self.world().machine(broker).devices.each_ref().map(|it| it.disk.memo());
+        Backup { broker, disks, memos }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -397,7 +404,9 @@ impl Sim {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
-        self.world().machine(backup.broker).device(Drive::Metadata).disk.leave_memo(&backup.memo);
+        for (device, memo) in self.world().machine(backup.broker).devices.iter().zip(&backup.memos) {
+            device.disk.leave_memo(memo);
+        }
         self.world().machine_mut(backup.broker).reverts_to = Some(run);
         self.start(backup.broker);
     }

@@ -17,6 +17,7 @@ use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::checkpoint::{self, Checkpoint};
+use crate::memo::Memo;
 use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
 use crate::trouble::Trouble;
 
@@ -52,6 +53,8 @@ enum Step {
     Sync(String),
     SyncNames,
     Bookmark(Bookmark),
+    /// A checkpoint may hold frames that found no room, and writes are then acknowledged on it.
+    Memo(Memo, u64),
     /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
     Save {
         checkpoint: Option<Box<Checkpoint>>,
@@ -144,11 +147,12 @@ impl Background {
     }
 
     /// The checkpoint must name no piece that has not been handed in.
-    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint) {
+    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint, memo: &Memo) {
+        let memo = Step::Memo(memo.clone(), checkpoint.replay_from.frames_before());
         let copies = vec![1 - self.first_copy, self.first_copy];
         let save = Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies };
         let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
-        self.checkpoint = syncs.chain([Step::SyncNames, save]).collect();
+        self.checkpoint = syncs.chain([Step::SyncNames, save, memo]).collect();
     }
 
     /// Has a file cut once the checkpoint in progress is saved.
@@ -240,7 +244,7 @@ impl Step {
             Self::Create(name) | Self::Sync(name) => name.clone(),
             Self::Shrink(name, _) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
-            Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) => "the folder".to_owned(),
+            Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::Memo(..) => "the folder".to_owned(),
         }
     }
 
@@ -288,6 +292,10 @@ impl Step {
             Self::SyncNames => disk.sync_names().map_err(Trouble::Fatal),
             Self::Bookmark(bookmark) => {
                 bookmark.write(disk);
+                Ok(())
+            }
+            Self::Memo(memo, frames) => {
+                memo.note(disk, *frames);
                 Ok(())
             }
             Self::Save { checkpoint, bytes, copies } => {

@@ -8,7 +8,7 @@ use std::io;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use shoal_base::{BrokerId, ClusterId, DiskId};
+use shoal_base::{BrokerId, ClusterId, DiskId, Incarnation};
 use shoal_disk::Disk;
 
 use crate::trouble::Trouble;
@@ -16,6 +16,7 @@ use crate::trouble::Trouble;
 const BROKER: &str = "id.broker.";
 const CLUSTER: &str = "id.cluster.";
 const DISK: &str = "id.disk.";
+const RUN: &str = "id.run.";
 const SHORT_OF: &str = "id.was-short-of.";
 
 /// Each is `None` in a folder that has not been used yet.
@@ -62,6 +63,17 @@ impl Identity {
             disk.remove(name)?;
         }
         disk.sync_names()
+    }
+
+    /// Puts the name of this run on the disk, and returns the one that it had. Files that were copied over the folder
+    /// may have left several, and then none counts. A full disk may be left without one.
+    pub(crate) fn replace_run(disk: &dyn Disk, run: Incarnation) -> io::Result<Option<Incarnation>> {
+        let (found, name) = (disk.list()?, format!("{RUN}{}", run.0));
+        let found = Vec::from_iter(found.into_iter().filter(|name| name.starts_with(RUN)));
+        found.iter().try_for_each(|name| disk.remove(name))?;
+        disk.open(&name).map(drop).map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
+        disk.sync_names()?;
+        Ok(find(&found, RUN).filter(|_| found.len() == 1).map(Incarnation))
     }
 
     /// The last count of frames that the disk was found to be short of, among those that it has reached again.

@@ -27,6 +27,7 @@ mod journal;
 mod limits;
 mod log;
 pub mod lost;
+mod memo;
 mod mend;
 mod prefetch;
 mod probe;

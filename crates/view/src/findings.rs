@@ -131,8 +131,21 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         );
     }
     if partitions.offline > 0 {
-        let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
-        let (id, _) = leaderless.next().expect("it was counted");
+        let awaited = Vec::from_iter(from.image.awaited().into_keys());
+        if !awaited.is_empty() {
+            let ids = Vec::from_iter(awaited.iter().map(BrokerId::to_string)).join(" ");
+            found(
+                format!("restarted copies wait for {}, which may hold more", words::brokers(&awaited)),
+                &format!(
+                    "Bring back what is missing, or go on without it: `shoal gone {ids}`. That loses any acknowledged write that the other disks have forgotten, as after a return to a snapshot."
+                ),
+            );
+        }
+        let leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
+        let (only_awaits, id) = leaderless
+            .map(|(id, it)| (!from.image.awaited_by(it).is_empty(), id))
+            .min()
+            .expect("it was counted");
         let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(id));
         found(
             format!(
@@ -140,7 +153,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
                 count(partitions.offline, "partition"),
                 why.unwrap_or_default()
             ),
-            "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.",
+            match only_awaits {
+                true => "They can be neither written nor read meanwhile.",
+                false => {
+                    "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost."
+                }
+            },
         );
         let leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
         let blank: BTreeSet<_> = leaderless.flat_map(|(_, partition)| partition.blank()).collect();

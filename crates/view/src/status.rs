@@ -48,6 +48,9 @@ pub struct Status {
     /// Without one, all that follows is only what was last known.
     pub controller: Option<i32>,
     pub voters: Vec<i32>,
+    /// The absent brokers that an election waits for, until they return or are said to be gone.
+    #[serde(default)]
+    pub awaited: Vec<i32>,
     pub partitions: Counts,
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
@@ -207,6 +210,10 @@ impl Status {
         let brokers: Vec<_> = brokers.collect();
         let mut voters: Vec<_> = from.quorum.voters.iter().map(|voter| voter.id.0).collect();
         voters.sort_unstable();
+        let awaited = match partitions.offline {
+            0 => Vec::new(),
+            _ => from.image.awaited().keys().map(|id| id.0).collect(),
+        };
         let (health, headline) = findings::verdict(from, partitions, &brokers);
         Self {
             health,
@@ -218,6 +225,7 @@ impl Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             controller: from.quorum.controller.map(|id| id.0),
             voters,
+            awaited,
             partitions,
             brokers,
             topics,

@@ -105,18 +105,13 @@ pub fn elect_unvouched(
     let merit = |replica: &Replica| {
         let report = reports.of(image, id, replica.broker);
         let is_blank = replica.missing_disk.is_some() || report.is_some_and(|report| report.is_blank());
-        (
-            replica.is_in_sync() && !is_blank,
-            report.map(|report| recovery::reach(&report)),
-            replica.is_in_sync(),
-        )
+        (replica.is_in_sync() && !is_blank, report.map(|report| report.reach()), replica.is_in_sync())
     };
     let Some(mut best) = live().min_by_key(|replica| Reverse(merit(replica))) else {
         return refuse(RefusalKind::PreferredUnavailable, "No replica of the partition is up; start one.");
     };
     // The record says only what a copy once held. What it reports is what it holds, and so counts for more.
-    let reach =
-        |replica: &Replica| reports.of(image, id, replica.broker).map(|report| recovery::reach(&report));
+    let reach = |replica: &Replica| reports.of(image, id, replica.broker).map(|report| report.reach());
     for rival in live() {
         if reach(best).is_some() && reach(rival) > reach(best) {
             best = rival;

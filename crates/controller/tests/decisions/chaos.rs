@@ -134,7 +134,7 @@ impl Chaos {
                 promised: 0,
                 committed: 0,
                 end,
-                has_waited_half: false,
+                committed_within: None,
             }
         });
         self.world.queue(broker, Request::ReportLogs(reports.collect()));

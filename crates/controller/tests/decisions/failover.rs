@@ -88,7 +88,7 @@ fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
         world.controller.handle_request(
             world.now,
             registration.sender(),
-            Request::Register { registration, replaces },
+            Request::Register { registration, replaces, is_heir: false },
         );
     }
     world.controller.handle_request(world.now, old.sender(), Request::HandOver);
@@ -172,7 +172,7 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
                 promised,
                 committed: 9,
                 end,
-                has_waited_half: false,
+                committed_within: None,
             };
             world.send(broker, Request::ReportLogs(vec![report]));
         }
@@ -200,7 +200,7 @@ fn a_promise_that_was_recalled_outlasts_later_elections() {
                         promised,
                         committed: 9,
                         end,
-                        has_waited_half: false,
+                        committed_within: None,
                     };
                     world.send(broker, Request::ReportLogs(vec![report]));
                 }
@@ -224,7 +224,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
         promised: 0,
         committed: 0,
         end: 0,
-        has_waited_half: false,
+        committed_within: None,
     };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
@@ -401,7 +401,7 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
             promised: 0,
             committed: 0,
             end,
-            has_waited_half: false,
+            committed_within: None,
         };
         world.send(broker, Request::ReportLogs(vec![report]));
     }

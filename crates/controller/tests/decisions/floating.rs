@@ -34,7 +34,7 @@ impl World {
 
     fn claim(&mut self, run: &Registration, added_in: Option<u64>) {
         let replaces = self.image.broker(run.id).map(|broker| broker.incarnation());
-        let claim = Claim { registration: run.clone(), replaces, added_in };
+        let claim = Claim { registration: run.clone(), replaces, is_heir: false, added_in };
         self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
         self.commit();
     }
@@ -165,7 +165,12 @@ fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_addres
     let owner = run(0, 2, ip(0));
     world.claim(&owner, None);
     let epoch = world.epoch(ip(0)).unwrap();
-    let claim = Claim { registration: owner.clone(), replaces: Some(Incarnation(1)), added_in: Some(epoch) };
+    let claim = Claim {
+        registration: owner.clone(),
+        replaces: Some(Incarnation(1)),
+        is_heir: false,
+        added_in: Some(epoch),
+    };
     world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));
     world.send(heir.0, Request::ReleaseIps(vec![(ip(0), epoch)]));
     assert!(!world.image.is_live(BrokerId(0)), "it is admitted on an add that may have been overtaken");

@@ -234,7 +234,7 @@ impl World {
         self.controller.handle_request(
             self.now,
             registration.sender(),
-            Request::Register { registration, replaces },
+            Request::Register { registration, replaces, is_heir: false },
         );
     }
 
@@ -284,7 +284,7 @@ impl World {
             promised: 0,
             committed: 0,
             end,
-            has_waited_half: false,
+            committed_within: None,
         };
         self.send(from, Request::ReportLogs(vec![report]));
     }

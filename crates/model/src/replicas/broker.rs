@@ -1,6 +1,6 @@
 //! What a broker does, as leader or follower, on the metadata it has applied.
 
-use super::state::{Leading, Reign, Set, Stamped, State, brokers};
+use super::state::{Leading, Reign, Report, Set, Stamped, State, brokers};
 use super::{Replicas, Rule};
 
 const SETS_OF_TWO_OR_MORE: [Set; 4] =
@@ -106,7 +106,12 @@ impl Replicas {
                 state.reigns[reign].log = me.written.log;
                 state.used.writes += 1;
             }
-            (Step::RaiseWatermark(end), _, Some(reign)) => state.reigns[reign].watermark = end,
+            (Step::RaiseWatermark(end), _, Some(reign)) => {
+                state.reigns[reign].watermark = end;
+                if self.keeps(Rule::WinnersHoldTheWatermark) {
+                    me.needed = Some((view.epoch, end));
+                }
+            }
             (Step::Propose(set), Some(leading), _) => {
                 leading.proposed = Some(set);
                 if self.would_accept(set, &view, &latest) {
@@ -125,9 +130,12 @@ impl Replicas {
 
     pub(super) fn report(&self, state: &mut State, broker: usize) {
         let me = &state.brokers[broker];
-        let last_epoch = me.synced.log.last().copied().unwrap_or(0);
-        let rank = if self.keeps(Rule::ReportsRankByStamp) { me.synced.stamp } else { last_epoch };
-        state.reports[broker] = Some((rank, me.synced.log.agreement(&me.written.log)));
+        // One that is trusted could be elected as it is, so it need not wait for its disk.
+        let told = if state.view_of(broker).is_trusted(broker) { me.written } else { me.synced };
+        let last_epoch = told.log.last().copied().unwrap_or(0);
+        let rank = if self.keeps(Rule::ReportsRankByStamp) { told.stamp } else { last_epoch };
+        let reach = (rank, told.log.agreement(&me.written.log));
+        state.reports[broker] = Some(Report { reach, needed: me.needed.map_or(reach, |it| it.min(reach)) });
     }
 
     pub(super) fn apply_next_view(&self, state: &mut State, broker: usize) {
@@ -137,6 +145,7 @@ impl Replicas {
         let me = &mut state.brokers[broker];
 
         me.leading = me.leading.filter(|_| new.epoch == old.epoch);
+        me.needed = me.needed.filter(|_| new.leader.is_none() || new.is_led_by(broker));
         if let Some(leading) = &mut me.leading {
             leading.proposed = leading.proposed.filter(|_| new.version == old.version);
             for restarted in brokers().filter(|&b| new.incarnations[b] != old.incarnations[b]) {
@@ -144,6 +153,12 @@ impl Replicas {
             }
         } else if new.is_led_by(broker) && is_registered && !me.damaged {
             me.leading = Some(Leading::default());
+            let before = (me.written.stamp, me.written.log.end());
+            me.needed.get_or_insert(if self.keeps(Rule::WinnersHoldWhatCameBefore) {
+                before
+            } else {
+                (0, 0)
+            });
             me.written.stamp = new.epoch;
             let log = me.written.log;
             state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, watermark: 0 });

@@ -8,6 +8,7 @@ pub enum Step {
     Register(usize),
     RecordDamage(usize),
     Drop(usize),
+    RecordGone(usize),
     Accept(Set),
     BeginLeaderlessEpoch,
     ElectTrusted(usize),
@@ -32,6 +33,9 @@ impl Replicas {
             if view.damages[broker] != it.damages {
                 offer(Step::RecordDamage(broker));
             }
+            if state.used.absentees < self.absentees && view.is_member(broker) && !view.gone[broker] {
+                offer(Step::RecordGone(broker));
+            }
             let two_remain = brokers().all(|other| other == broker || view.is_trusted(other))
                 || !self.keeps(Rule::DropsLeaveTwoTrusted);
             if may_change_set && view.is_member(broker) && !view.is_led_by(broker) && two_remain {
@@ -46,20 +50,17 @@ impl Replicas {
         }
     }
 
-    /// A third report may be late, so beating any one other is enough, and a tie may go either way. A blank copy
-    /// is no evidence, though: without two others, the winner must beat every member.
+    /// The winner need not have the furthest log, so any that has what every other needs may win.
     fn wins(&self, state: &State, broker: usize) -> bool {
         let view = state.latest();
         let members = || brokers().filter(|&b| view.is_member(b));
         let Some(mine) = state.reports[broker].filter(|_| view.is_member(broker)) else { return false };
-        let is_covered = |b: usize| state.reports[b].is_some_and(|theirs| theirs <= mine);
-        if members().all(is_covered) {
-            return members().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk);
-        }
-        let is_blank = |b: usize| view.blank[b] || state.reports[b].is_some_and(|(stamp, _)| stamp == 0);
-        let is_evidence =
-            |&b: &usize| is_covered(b) && !(is_blank(b) && self.keeps(Rule::NewDisksAreNoEvidence));
-        members().filter(is_evidence).count() >= 2 || !self.keeps(Rule::ElectionTakesTwoReports)
+        let is_covered = |b: usize| state.reports[b].is_some_and(|theirs| theirs.needed <= mine.reach);
+        let covered = || members().filter(|&b| is_covered(b));
+        let are_enough = members().all(|b| is_covered(b) || view.gone[b])
+            || covered().any(|b| view.is_trusted(b))
+            || covered().count() >= 2 && !self.keeps(Rule::EveryMemberReports);
+        are_enough && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
@@ -79,7 +80,11 @@ impl Replicas {
                 new.disks[broker] = state.brokers[broker].disk;
                 new.blank[broker] |= new.disks[broker] != old.disks[broker];
                 state.reports[broker].take_if(|_| self.keeps(Rule::ReportsAreOfAnIncarnation));
-                if self.keeps(Rule::EveryStartIsSuspect) {
+                new.gone[broker] = false;
+                let whole_since = state.brokers[broker].whole_since;
+                let is_heir = whole_since <= old.incarnations[broker]
+                    || whole_since < new.incarnations[broker] && !self.keeps(Rule::HeirsContinueTheRecord);
+                if !is_heir && self.keeps(Rule::EveryStartIsSuspect) {
                     new.suspect(broker);
                 }
                 if old.is_led_by(broker) && self.keeps(Rule::RestartEndsTheEpoch) {
@@ -95,6 +100,10 @@ impl Replicas {
                 if old.is_led_by(broker) || is_news && self.keeps(Rule::DamageEndsTheEpoch) {
                     new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
                 }
+            }
+            Step::RecordGone(broker) => {
+                (new.gone[broker], state.brokers[broker].forgetful) = (true, true);
+                state.used.absentees += 1;
             }
             Step::Drop(broker) => {
                 new.standings[broker] = Standing::Behind;

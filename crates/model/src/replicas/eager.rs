@@ -9,7 +9,7 @@ impl Replicas {
             while state.lags(broker) && self.gains_nothing_by_lagging(state, broker) {
                 self.apply_next_view(state, broker);
             }
-            if state.used.crashes == self.crashes {
+            if (state.used.crashes, state.used.process_crashes) == (self.crashes, self.process_crashes) {
                 state.brokers[broker].synced = state.brokers[broker].written;
             }
             let is_asked =

@@ -1,12 +1,13 @@
-//! What can befall a broker's disk, and what "one forgetful disk at a time" means.
+//! What can befall a broker's disk, and for how long it then counts as forgetful.
 
-use super::state::{Stamped, Standing, State, brokers};
+use super::state::{Stamped, Standing, State};
 use super::{Replicas, Rule};
 use crate::list::List;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Crash,
+    CrashProcess,
     RollBack(Stamped),
     ReplaceDisk,
     FindDamage,
@@ -19,8 +20,10 @@ impl Replicas {
         if state.used.crashes < self.crashes {
             offer(Step::Crash);
         }
-        let may_forget = brokers().all(|other| other == broker || !state.brokers[other].forgetful);
-        if may_forget && state.used.rollbacks < self.rollbacks {
+        if state.used.process_crashes < self.process_crashes {
+            offer(Step::CrashProcess);
+        }
+        if state.used.rollbacks < self.rollbacks {
             if self.without.is_some() {
                 offer(Step::RollBack(Stamped::default()));
                 me.backups.iter().for_each(|&disk| offer(Step::RollBack(disk)));
@@ -31,7 +34,7 @@ impl Replicas {
         if state.used.replacements < self.replacements {
             offer(Step::ReplaceDisk);
         }
-        if may_forget && state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
+        if state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
             offer(Step::FindDamage);
         }
 
@@ -48,11 +51,15 @@ impl Replicas {
 
     pub(super) fn fault_strikes(&self, state: &mut State, broker: usize, step: Step) {
         let me = &mut state.brokers[broker];
-        me.leading = None;
+        (me.leading, me.needed) = (None, None);
         match step {
             Step::Crash => {
                 me.incarnation += 1;
                 state.used.crashes += 1;
+            }
+            Step::CrashProcess => {
+                me.incarnation += 1;
+                state.used.process_crashes += 1;
             }
             Step::RollBack(disk) => {
                 me.incarnation += 1;
@@ -78,6 +85,13 @@ impl Replicas {
             }
         }
         me.written = me.synced;
+        let is_in_doubt = match step {
+            Step::RollBack(_) => self.keeps(Rule::MemosAreCompared),
+            step => matches!(step, Step::Crash | Step::ReplaceDisk),
+        };
+        if is_in_doubt {
+            me.whole_since = me.incarnation;
+        }
     }
 
     /// To show that a rule is needed, a disk must go back to what it really held. To show that the rules are
@@ -101,7 +115,7 @@ impl Replicas {
                 view.incarnations[broker] == it.incarnation && view.damages[broker] == it.damages;
             let is_suspect =
                 view.standings[broker] == Standing::Suspect && self.keeps(Rule::ForgetfulWhileSuspect);
-            it.forgetful &= !is_recorded || is_suspect;
+            it.forgetful &= !is_recorded || is_suspect || view.gone[broker];
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Three replicas of a partition, of which one at a time may come back with an old, empty or damaged disk.
-//! Or any number at once may come back with a new disk, which their registrations show.
+//! Three replicas of a partition. Any number may come back with old, empty or damaged disks, or be given up as gone, as
+//! long as one that is in sync remembers. Or all may come back with new disks, which their registrations show.
 //!
 //! The metadata log is one list of views, and each broker stands anywhere in it. Fencing is left out, since
 //! the failure detector may be wrong: the controller may at any time do whatever some verdict would allow.
@@ -20,8 +20,12 @@ use state::State;
 /// A rule that can be switched off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A registration turns Trusted into Suspect.
+    /// A registration turns Trusted into Suspect, unless the run is an heir.
     EveryStartIsSuspect,
+    /// A run is an heir only if its disk has all that the machine's memo names...
+    MemosAreCompared,
+    /// ...and has been whole ever since the run that is on record.
+    HeirsContinueTheRecord,
     /// A leader's registration ends its epoch.
     RestartEndsTheEpoch,
     /// A started broker follows nobody until it has applied its registration.
@@ -50,18 +54,19 @@ pub enum Rule {
     RefusalIsFinal,
     /// The controller drops a follower, be it dead, demoted or only lagging, only while two trusted members remain.
     DropsLeaveTwoTrusted,
-    /// An election among suspects takes two reports...
-    ElectionTakesTwoReports,
+    /// An election among suspects takes a report of every member that is not gone...
+    EveryMemberReports,
     /// ...made in the leaderless epoch...
     ReportsAreOfTheEpoch,
     /// ...by the members' registered incarnations...
     ReportsAreOfAnIncarnation,
     /// ...and ranks them by stamp, not by the last record's epoch.
     ReportsRankByStamp,
-    /// A member that has registered another disk is not one of the two reports. Without two others, every member
-    /// must report...
-    NewDisksAreNoEvidence,
-    /// ...and one of them must still have its disk.
+    /// A deposed leader lets a shorter log win, but only if that has all that its epoch has committed...
+    WinnersHoldTheWatermark,
+    /// ...or, if that was nothing, all that the leader had before.
+    WinnersHoldWhatCameBefore,
+    /// One of the members must still have its disk.
     SomeMemberKeepsItsDisk,
     /// The record of a replica's damage ends the epoch, whoever leads, and with it all earlier progress.
     DamageEndsTheEpoch,
@@ -89,9 +94,13 @@ pub struct Replicas {
     pub set_changes: u8,
     /// Restarts that lose what was not synced.
     pub crashes: u8,
+    /// The same, on a machine that keeps its memory.
+    pub process_crashes: u8,
+    /// Times that an operator says of a broker that it is gone, rightly or not.
+    pub absentees: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
-    /// Restarts with a new disk. They are not bound to one at a time.
+    /// Restarts with a new disk. They may leave no member that remembers.
     pub replacements: u8,
     pub damages: u8,
     pub without: Option<Rule>,
@@ -147,7 +156,7 @@ impl Model for Replicas {
         self.take_eager_steps(&mut state);
         self.end_forgetfulness(&mut state);
         self.take_backups(&mut state);
-        Some(state)
+        state.has_a_member_that_remembers().then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

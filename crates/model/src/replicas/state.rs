@@ -12,6 +12,9 @@ pub fn brokers() -> Range<usize> {
 /// A record is named by the epoch it was written in, and its offset.
 pub type Log = List<u8, 3>;
 
+/// A stamp and an end.
+pub type Reach = (u8, u8);
+
 /// Whether each broker is in the set.
 pub type Set = [bool; 3];
 
@@ -35,6 +38,8 @@ pub struct View {
     pub disks: [u8; 3],
     /// The suspects that have registered another disk since they were vouched for.
     pub blank: Set,
+    /// Those for which no election waits.
+    pub gone: Set,
     /// How many of each broker's damages have been recorded.
     pub damages: [u8; 3],
 }
@@ -49,6 +54,8 @@ pub struct Stamped {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Broker {
     pub incarnation: u8,
+    /// Its disk has lost nothing since this incarnation, by the machine's memo.
+    pub whole_since: u8,
     pub disk: u8,
     /// Its place in `State::views`.
     pub applied: u8,
@@ -57,11 +64,13 @@ pub struct Broker {
     /// What its disk has held. Kept only when a rule is off.
     pub backups: List<Stamped, 16>,
     pub leading: Option<Leading>,
+    /// While it leads, and until it next follows: a log that reaches so far holds all that was committed.
+    pub needed: Option<Reach>,
     pub damages: u8,
     /// It has found damage and not yet cut it off. Meanwhile it neither leads nor reports, and follows
     /// only as a member whose damage is on record.
     pub damaged: bool,
-    /// It lost synced writes, and the cluster has not yet made up for that. No rule may read this.
+    /// It lost synced writes or was given up, and the cluster has not yet made up for that. No rule may read this.
     pub forgetful: bool,
 }
 
@@ -89,6 +98,12 @@ pub struct Reign {
     pub watermark: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Report {
+    pub reach: Reach,
+    pub needed: Reach,
+}
+
 /// How much of each bound has been used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Used {
@@ -96,6 +111,8 @@ pub struct Used {
     pub elections: u8,
     pub set_changes: u8,
     pub crashes: u8,
+    pub process_crashes: u8,
+    pub absentees: u8,
     pub rollbacks: u8,
     pub replacements: u8,
     pub damages: u8,
@@ -109,8 +126,7 @@ pub struct State {
     pub reigns: List<Reign, 6>,
     /// A proposal on its way that the controller would accept.
     pub proposal: Option<Set>,
-    /// Each member's (stamp, end).
-    pub reports: [Option<(u8, u8)>; 3],
+    pub reports: [Option<Report>; 3],
     pub used: Used,
 }
 
@@ -139,6 +155,7 @@ impl State {
         }
         let progress = [Some(Progress { end: 0, stamped: true, damaged: false }); 3];
         state.brokers[0].leading = Some(Leading { progress, proposed: None });
+        state.brokers[0].needed = Some((1, 0));
         state
     }
 
@@ -174,6 +191,13 @@ impl State {
     /// The place in `reigns` of the epoch that `broker` is at, once its leader has begun.
     pub fn reign_of(&self, broker: usize) -> Option<usize> {
         self.reigns.iter().position(|reign| reign.epoch == self.view_of(broker).epoch)
+    }
+
+    /// The assumption. It does not bind a single disk, nor new disks alone, which the controller can see.
+    pub fn has_a_member_that_remembers(&self) -> bool {
+        self.used.rollbacks + self.used.damages + self.used.absentees == 0
+            || self.brokers.iter().filter(|it| it.forgetful).count() <= 1
+            || brokers().any(|b| self.latest().is_member(b) && !self.brokers[b].forgetful)
     }
 
     pub fn has_one_leader_an_epoch(&self) -> bool {

@@ -87,7 +87,7 @@ impl ControlPlane {
                 }
             }
             ControlInput::Data(FromData::Complain(complaints)) => self.membership.complain(now, complaints),
-            ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
+            ControlInput::Data(FromData::Recovered { disk, heir_of }) => self.life.handle_disk(disk, heir_of),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.excuse_last_turn(now.at);
                 if let Some(time) = load.kept_busy {

@@ -37,6 +37,8 @@ pub enum Step {
 
 pub struct Life {
     me: Registration,
+    /// The earlier runs of which the disk of logs has lost nothing.
+    heir_of: Vec<Incarnation>,
     frames_told: Option<u64>,
     registered: bool,
     /// When we last saw our entry.
@@ -61,6 +63,7 @@ impl Life {
     pub fn new(me: Registration) -> Self {
         Self {
             me,
+            heir_of: Vec::new(),
             frames_told: None,
             registered: false,
             was_draining: false,
@@ -77,7 +80,8 @@ impl Life {
     }
 
     /// This comes before the first checkup, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: LogDisk) {
+    pub fn handle_disk(&mut self, disk: LogDisk, heir_of: Vec<Incarnation>) {
+        self.heir_of = heir_of;
         (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
 
@@ -180,14 +184,17 @@ impl Life {
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
         let registration = self.me.clone();
+        let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run));
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
-            _ if self.me.floating_ip.is_none() => return Some(Request::Register { registration, replaces }),
+            _ if self.me.floating_ip.is_none() => {
+                return Some(Request::Register { registration, replaces, is_heir });
+            }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
             OwnAddress::AddedIn(epoch) => Some(epoch),
         };
-        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in })))
+        Some(Request::Claim(Box::new(Claim { registration, replaces, is_heir, added_in })))
     }
 
     fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {

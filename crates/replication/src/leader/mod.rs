@@ -19,7 +19,7 @@ mod tombstones;
 use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
-use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Standing, TopicConfig};
+use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
 use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
@@ -40,6 +40,8 @@ pub struct Leader {
     pub epoch: LeaderEpoch,
     /// The log's end when the epoch began. Earlier leaders acknowledged nothing beyond it.
     pub epoch_start: Offset,
+    /// A log that reaches so far has all that anybody has committed. Ours may hold more.
+    pub committed_within: Reach,
     elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
@@ -84,8 +86,14 @@ struct Waiting {
 
 impl Leader {
     /// `handle_metadata` must follow.
-    pub fn new(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        id: PartitionId,
+        epoch: LeaderEpoch,
+        committed_within: Option<Reach>,
+    ) -> Self {
         let epoch_start = cx.log(id).end();
+        let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
         cx.store.stamp(id, epoch);
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
@@ -97,6 +105,7 @@ impl Leader {
             id,
             epoch,
             epoch_start,
+            committed_within,
             elected_at: cx.now.at,
             version: 0,
             safe_isr: usize::MAX,
@@ -296,6 +305,7 @@ impl Leader {
 
     /// Raises the high watermark, and has every copy sync it.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
+        self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         cx.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, high_watermark));

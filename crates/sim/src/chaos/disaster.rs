@@ -90,13 +90,16 @@ impl Disaster<'_> {
         crowd.disperse(sim);
         let mut survivors = Survivors::of(sim, &self.partitions);
         let is_restored = matches!(self.kind, Kind::CopiedLogs | Kind::LongOutdatedLogs);
-        if is_restored {
+        let is_unattended = sim.world().checks.is_unattended;
+        if is_restored && is_unattended {
             survivors.count_only_in_sync();
         }
         sim.waive_all();
 
         let mut late = sim.any_broker();
-        if self.strands_a_copy() || is_restored && self.dice.chance(0.7) {
+        if self.strands_a_copy()
+            || (is_restored || self.kind == Kind::OldOrBlankLogs) && self.dice.chance(0.7)
+        {
             // It is to be the one that knows better.
             let state = sim.state_of(&self.partitions[0]).expect("it was created");
             late = self.dice.pick(&Vec::from_iter(state.in_sync()));
@@ -104,6 +107,8 @@ impl Disaster<'_> {
         }
         let unmounted = self.forget(&old_disks);
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
+        // A broker that reports from a blank disk is not waited for, though its own may only be unmounted.
+        let hears_every_disk = self.kind == Kind::OldOrBlankLogs && unmounted.is_empty() && !is_unattended;
         let is_impatient = self.dice.chance(0.2) || self.strands_a_copy();
         self.return_in_turn(late, is_impatient).await;
         for disk in unmounted {
@@ -122,7 +127,8 @@ impl Disaster<'_> {
 
         let knows_what_is_blank =
             matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata | Kind::StrandedCopy { are_blank: true });
-        let serves_survivors = (self.kind == Kind::BlankLogs || is_restored) && !is_impatient;
+        let serves_survivors =
+            (self.kind == Kind::BlankLogs || is_restored || hears_every_disk) && !is_impatient;
         sim.world().tally.add("check: what survives a disaster must be served", u64::from(serves_survivors));
         survivors.check(sim, Demands { knows_what_is_blank, serves_survivors }).await;
     }

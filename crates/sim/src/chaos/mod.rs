@@ -4,6 +4,7 @@
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
 //! that their load can fill, and a few are about nothing else.
 
+mod absence;
 mod addresses;
 mod bad_start;
 pub mod calm;
@@ -96,6 +97,9 @@ async fn storm(sim: Sim) {
             .into_iter()
             .for_each(|it| sim.leave_room(it, sim.roll(|dice| dice.scale(64 << 10, 1 << 20))));
     }
+    if sim.roll(|dice| dice.chance(0.6)) {
+        sim.keep_memos_of_logs();
+    }
     sim.brokers().into_iter().for_each(|broker| sim.start(broker));
     if sim.roll(|dice| dice.chance(0.1)) {
         grow_old(&sim).await;
@@ -107,6 +111,10 @@ async fn storm(sim: Sim) {
     // Most storms wait for records to lose. The rest catch the cluster while it is being founded.
     if sim.roll(|dice| dice.chance(0.9)) {
         sim.within(TIME_TO_MEND, "a new cluster takes a topic", load.has_begun()).await;
+        // Where a disk forgets as well, what only a broker that was given up held is lost.
+        if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
+            sim.go_unattended().await;
+        }
     }
     let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
@@ -117,13 +125,19 @@ async fn storm(sim: Sim) {
     sim.spawn(async |sim| lift_quotas(&sim).await);
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.12)) {
+        absence::endure(&sim).await;
     }
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
     load.disperse().await;
     sim.audit().await;
     if sim.roll(|dice| dice.chance(0.25)) {
-        disaster::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.11)) {
+        return disaster::strike(&sim).await;
+    }
+    if sim.world().checks.is_unattended {
+        sim.configure_cluster(&[("auto.gone.after.ms", "-1".to_owned())]).await;
+    }
+    if sim.roll(|dice| dice.chance(0.11)) {
         late_mount::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.08)) {
         take_over::strike(&sim).await;

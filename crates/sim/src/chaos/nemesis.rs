@@ -62,6 +62,10 @@ impl Nemesis {
         }
     }
 
+    pub fn makes_disks_forget(&self) -> bool {
+        self.repertoire.iter().any(|mishap| mishap.forgets)
+    }
+
     /// Makes this the oldest backup, and its return a fault of this storm.
     pub fn bring_back(&mut self, only_voter: Backup) {
         self.backups.borrow_mut().insert(0, only_voter);
@@ -81,7 +85,7 @@ impl Nemesis {
                         (self.dice.pick(&self.repertoire), self.duration())
                     }
                 };
-                if self.repertoire.iter().any(|mishap| mishap.forgets) {
+                if self.makes_disks_forget() {
                     backups.borrow_mut().push(sim.copy_disks(self.aim()));
                 }
                 let blow = Blow {

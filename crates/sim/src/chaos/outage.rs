@@ -14,7 +14,8 @@ const TIME_TO_NOTICE: Duration = secs(5);
 /// A cluster with brokers to spare then has new voters. A restart in the midst of that change may have to wait.
 const TIME_TO_REPLACE: Duration = secs(16);
 
-pub async fn endure(sim: &Sim) {
+/// Waits until the cluster has got over the storm. Returns whether it is fit for faults after which it must go on.
+pub async fn is_whole_again(sim: &Sim) -> bool {
     sim.await_sound_hooks().await;
     // With lowered thresholds, a follower may catch up only once the load has stopped. The audit waits for that.
     // Anchors cannot cost us the outage, since those that outlast everything else fail the run.
@@ -25,9 +26,17 @@ pub async fn endure(sim: &Sim) {
         (!is_whole, "outage skipped: the cluster had not settled"),
     ];
     if let Some((_, skipped)) = obstacles.into_iter().find(|(is_so, _)| *is_so) {
-        return sim.world().tally.add(skipped, 1);
+        sim.world().tally.add(skipped, 1);
+        return false;
     }
     sim.settle().await;
+    true
+}
+
+pub async fn endure(sim: &Sim) {
+    if !is_whole_again(sim).await {
+        return;
+    }
     let (dice, voters) = (&mut sim.dice(), sim.voters());
     let backups: Vec<_> = voters.iter().map(|&voter| sim.copy_disks(voter)).collect();
     let dead = dice.several((voters.len() - 1) / 2, voters.clone());
@@ -65,6 +74,7 @@ pub async fn endure(sim: &Sim) {
     if dice.chance(0.5) {
         // The first memo after a reboot takes a sync.
         sim.sleep(secs(1)).await;
+        sim.keep_memos_of_logs();
         let count = dice.between(1, survivors.len() as u64) as usize;
         let crashing = dice.several(count, survivors);
         mark!("fault: processes crash beside silent voters", if are_silent);

@@ -1,4 +1,5 @@
-//! The assumption under promise 5: one forgetful disk at a time, as `journal/model-check.md` defines it.
+//! What promise 5 allows whatever else befalls the cluster: one forgetful disk at a time, as `journal/model-check.md`
+//! defines it. In a storm any two may come to be all that hold a write. `chaos::absence` lets more forget.
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
@@ -15,6 +16,7 @@ impl Sim {
             && world.voters().len() >= 3
             && image.partitions().all(|(_, partition)| partition.least_in_sync() > 1);
         others_remember
+            && !world.checks.is_unattended
             && world.checks.forgetful.is_none_or(|last| last == broker || world.has_recovered(last))
     }
 }

@@ -22,7 +22,12 @@ const ANSWER_WITHIN: Duration = secs(5);
 /// A controller looks for fenced voters once a second, and we ten times.
 const KNOCKS_APART: Duration = ms(1200);
 
+/// With a longer `auto.gone.after.ms`, the voters' wait and the replicas' may add up to more than is promised.
+const LONGEST_TIMELY_WAIT: Duration = secs(3);
+
 pub struct Liveness {
+    /// By broker: since when an operator has allowed elections to do without it, by the command or by the setting.
+    excused_since: Vec<Option<Duration>>,
     /// By broker: since when it has been well, and in touch with all others that have this.
     steady_since: Vec<Option<Duration>>,
     /// By broker: when it last lacked its floating address for a fault, or room. It could vote meanwhile, but not lead.
@@ -44,6 +49,7 @@ impl Liveness {
     pub fn new(brokers: usize) -> Self {
         let never = vec![None; brokers];
         Self {
+            excused_since: never.clone(),
             steady_since: never.clone(),
             kept_out_at: never,
             has_exited: vec![false; brokers],
@@ -69,6 +75,9 @@ impl World {
             *since = core.contains(&broker).then(|| since.unwrap_or(now));
         }
         for broker in self.brokers() {
+            let is_excused = self.goes_on_in_time() || self.checks.order.newest.is_gone(broker);
+            let since = &mut self.checks.liveness.excused_since[broker.0 as usize];
+            *since = is_excused.then(|| since.unwrap_or(now));
             if self.is_kept_from_its_address(broker) || self.has_used_up_its_disk(broker) {
                 self.checks.liveness.kept_out_at[broker.0 as usize] = Some(now);
             }
@@ -79,6 +88,15 @@ impl World {
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
         self.check_leaders();
         self.check_cuts();
+    }
+
+    fn goes_on_in_time(&self) -> bool {
+        self.checks.order.newest.settings().gone_after.is_some_and(|wait| wait <= LONGEST_TIMELY_WAIT)
+    }
+
+    fn is_excused(&self, broker: BrokerId) -> bool {
+        self.checks.liveness.excused_since[broker.0 as usize]
+            .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
     }
 
     fn note_exits(&mut self) {
@@ -220,9 +238,8 @@ impl World {
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }
 
-    /// A replica that has restarted needs a second to vouch for it. A blank copy vouches for nobody, and then
-    /// every member must be heard. So must they if both disks are restored ones. Nobody is due to lead who has forgotten what
-    /// another copy knows to be committed.
+    /// Replicas that have restarted wait for every other that is not excused. To do without one that is in sync, they need
+    /// a copy that is neither blank nor restored. Nobody is due to lead who has forgotten what another copy knows to be committed.
     fn has_successor(&self, id: PartitionId, partition: &Partition) -> bool {
         let steady = || {
             partition
@@ -248,8 +265,12 @@ impl World {
         });
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
             || !have_all_forgotten
-                && (witnesses().count() >= Partition::WITNESSES
-                    && witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
+                && partition
+                    .holders()
+                    .all(|it| self.could_serve(it) && Some(it) != partition.leader || self.is_excused(it))
+                && (witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
+                    // A leader that is up makes way only for two.
+                    && (witnesses().count() >= 2 || partition.leader.is_none())
                     || (members().count() == partition.in_sync().count() && needs_no_override))
     }
 
@@ -273,7 +294,7 @@ impl World {
             && self.has_majority(|voter| self.is_steady(voter))
     }
 
-    /// Voters that have restarted count only towards a majority plus one.
+    /// Voters that have restarted wait for all the others. With the setting, one more than a majority is enough.
     fn has_majority(&self, counts: impl Fn(BrokerId) -> bool) -> bool {
         let voters = self.voters();
         let majority = voters.len() / 2 + 1;
@@ -281,7 +302,8 @@ impl World {
         let is_trusted = |voter| self.process(voter).is_some_and(|process| process.control.is_trusted());
         !voters.is_empty()
             && !counted().any(|voter| self.still_needs_anchors(voter, &counted().collect::<Vec<_>>()))
-            && (counted().count() >= voters.len().min(majority + 1)
+            && (counted().count() == voters.len()
+                || self.goes_on_in_time() && counted().count() > majority
                 || counted().filter(|&it| is_trusted(it)).count() >= majority)
     }
 

@@ -62,6 +62,8 @@ pub(crate) struct Checks {
     pub ever_forgetful: BTreeSet<BrokerId>,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
+    /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
+    pub is_unattended: bool,
     /// The partitions for which a storm's operator has asked to force a leader.
     pub forced: BTreeSet<TopicPartition>,
 }
@@ -81,6 +83,7 @@ impl Checks {
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
             may_have_lost: false,
+            is_unattended: false,
             forced: BTreeSet::new(),
         }
     }

@@ -81,8 +81,7 @@ impl World {
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(runs);
         let is_trusted =
             |it: &BrokerId| partition.replica(*it).is_some_and(|it| it.standing == Standing::Trusted);
-        let lacks_a_witness =
-            up.len() < Partition::WITNESSES && !down.is_empty() && !up.iter().any(is_trusted);
+        let lacks_a_witness = up.len() < 2 && !down.is_empty() && !up.iter().any(is_trusted);
         if up.len() < partition.least_in_sync() || lacks_a_witness {
             return None;
         }

@@ -31,7 +31,7 @@ type Placed = (Offset, RecordId);
 pub struct Demands {
     /// No log was rolled back, so every loss can be known.
     pub knows_what_is_blank: bool,
-    /// Disks were blank or could be seen to be old, and the operator waited, so whatever a replica still held must be served.
+    /// No election did without a disk that knew better, and the operator waited, so whatever a replica still held must be served.
     pub serves_survivors: bool,
 }
 
@@ -72,7 +72,7 @@ impl Survivors {
         }
     }
 
-    /// A replica that was out of sync may be outvoted by copies that are old and cannot be known to be.
+    /// Once it is given up, a replica that was out of sync may be outvoted by copies that are old and cannot be known to be.
     pub fn count_only_in_sync(&mut self) {
         self.replicas = self.topic.partitions().map(|(id, it)| (id, it.in_sync().collect())).collect();
     }

@@ -216,6 +216,7 @@ impl Sim {
 
     /// From now on the cluster goes on without an absent broker by itself, soon enough for the 15 s.
     pub async fn go_unattended(&self) {
+        self.world().checks.is_unattended = true;
         self.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
     }
 
@@ -225,6 +226,13 @@ impl Sim {
         let running = Vec::from_iter(self.all_but(&[broker]).into_iter().filter(|&it| self.is_up(it)));
         let at = self.roll(|dice| dice.pick_any(running)).ok_or(Trouble::Lost(Lost::Closed))?;
         self.ask_as_shoal(at, &format!(r#""ask":"gone","broker":{broker}"#)).await
+    }
+
+    /// The same, until the controller has it on record.
+    pub async fn go_on_without(&self, broker: BrokerId) {
+        while self.say_gone(broker).await.is_err() {
+            self.sleep(ms(200)).await;
+        }
     }
 
     pub async fn limit_producer_state(&self, bytes: u64) {

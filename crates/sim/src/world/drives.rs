@@ -74,8 +74,8 @@ pub struct Backup {
     pub(crate) broker: BrokerId,
     /// By drive, each with whether it was rotten.
     pub(crate) disks: [(MemoryDisk, bool); 2],
-    /// What the machine remembered of its metadata. Only a snapshot of its memory brings that back.
-    pub(crate) memo: Vec<u8>,
+    /// What the machine remembered of each. Only a snapshot of its memory brings that back.
+    pub(crate) memos: [Vec<u8>; 2],
 }
 
 pub enum Work {

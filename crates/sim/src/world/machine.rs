@@ -42,6 +42,7 @@ pub struct Machine {
     pub twin_of: Option<BrokerId>,
     /// The run that its next start goes on with, as if from a snapshot of its memory.
     pub reverts_to: Option<Incarnation>,
+    pub keeps_memo_of_logs: bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -79,9 +80,14 @@ impl Machine {
             take_over: None,
             twin_of: None,
             reverts_to: None,
+            keeps_memo_of_logs: false,
             jobs: Vec::new(),
             jobs_given: 0,
         }
+    }
+
+    pub fn discard_memos(&self) {
+        self.devices.iter().for_each(|device| device.disk.discard_memo());
     }
 
     pub fn device(&self, drive: Drive) -> &Device {
@@ -110,6 +116,9 @@ impl World {
         info!("starts");
         machine.clock.restart(now);
         let [metadata, logs] = &machine.devices;
+        if !machine.keeps_memo_of_logs {
+            logs.disk.discard_memo();
+        }
         let saw_failing_disk = metadata.failing || logs.failing;
         let control = ControlPlane::recover(&config, &metadata.disk, machine.clock.read(now));
         let disk_id = || Identity::read(&logs.disk.copy()).ok().and_then(|it| it.disk);
@@ -236,7 +245,7 @@ impl World {
         let Some(&Process { terminating, saw_failing_disk, .. }) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
         if outcome.is_err() {
-            self.machine(broker).device(Drive::Metadata).disk.discard_memo();
+            self.machine(broker).discard_memos();
         }
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         let is_forgotten = self.process(broker).expect("it runs").control.image().broker(broker).is_none();

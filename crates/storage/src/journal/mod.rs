@@ -33,6 +33,7 @@ use self::write::Buffers;
 pub(crate) use self::write::Write;
 use crate::change::{Change, Entry};
 use crate::limits::Limits;
+use crate::memo::Memo;
 use crate::trouble::Trouble;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
@@ -71,6 +72,10 @@ impl Mark {
             && is_a_position(self.shared.position)
             && self.shared.file.0 < 1 << 31
             && (1..1 << 62).contains(&self.number)
+    }
+
+    pub fn frames_before(self) -> u64 {
+        self.number - 1
     }
 
     /// A replay from here reads no earlier shared file.
@@ -290,7 +295,7 @@ impl Journal {
         self.synced = self.synced.max(covered);
     }
 
-    pub fn poll(&mut self, now: Moment, reserve: &Reserve) -> Option<Box<Write>> {
+    pub fn poll(&mut self, now: Moment, reserve: &Reserve, memo: &Memo) -> Option<Box<Write>> {
         if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
@@ -327,6 +332,7 @@ impl Journal {
             growth,
             buffers,
             reserve: reserve.clone(),
+            memo: memo.clone(),
             last_resort: self.limits.last_resort(),
             must_measure,
             must_hint,

@@ -7,6 +7,7 @@ use super::reach::Reach;
 use super::receipt::Receipts;
 use super::{FILES, Frame, Mark, SharedFile, frame};
 use crate::identity::Identity;
+use crate::memo::Memo;
 use crate::trouble::Trouble;
 
 #[derive(Default)]
@@ -28,6 +29,7 @@ pub(crate) struct Write {
     pub(super) growth: u64,
     pub(super) buffers: Buffers,
     pub(super) reserve: Reserve,
+    pub(super) memo: Memo,
     /// The part of the reserve that a shared frame must leave.
     pub(super) last_resort: u64,
     pub(super) must_measure: bool,
@@ -70,6 +72,9 @@ impl Write {
             self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
         }
         self.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
+        if self.trouble.is_none() {
+            self.memo.note(disk, synced.0);
+        }
         if self.must_hint && self.trouble.is_none() {
             synced.hint(disk);
         }

@@ -143,7 +143,7 @@ impl Store {
         self.producers.most_saved = self.producers.most_saved.max(self.producers.used.total());
         let replay_from = self.journal.begin_checkpoint();
         self.sharing.open_from = replay_from.shared_file();
-        self.background.begin_checkpoint(Checkpoint {
+        let checkpoint = Checkpoint {
             number: checkpoints.begun,
             replay_from,
             next_file: self.upkeep.next_file,
@@ -154,7 +154,8 @@ impl Store {
                 .flat_map(|(&id, log)| log.damage().skip(1).map(move |it| (id, it.start)))
                 .take(MOST_FURTHER_DAMAGE)
                 .collect(),
-        });
+        };
+        self.background.begin_checkpoint(checkpoint, &self.memo);
         if self.should_shrink_journal() {
             let (name, size) = self.journal.shrink_other_file();
             self.background.shrink_with_checkpoint(name, size);

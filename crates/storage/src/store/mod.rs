@@ -46,6 +46,7 @@ use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
 use crate::log::{Expiry, Label, Log, PastProducers};
+use crate::memo::Memo;
 use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
@@ -88,6 +89,7 @@ pub struct Store {
     /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
     logs: FxHashMap<PartitionId, Box<Log>>,
     journal: Journal,
+    memo: Memo,
     background: Background,
     reads: Reads,
     tails: Tails,
@@ -309,7 +311,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve) {
+        if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
             jobs.push(self.begin(now, Work::Journal(write)));
         }
         if self.timers.background_needs_probe() {

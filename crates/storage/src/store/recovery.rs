@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use shoal_base::{Moment, Offset, Timekeeper};
+use shoal_base::{Incarnation, Moment, Offset, Timekeeper};
 use shoal_disk::Disk;
 
 use super::Store;
@@ -44,6 +44,7 @@ use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::lost::{self, LostFile};
+use crate::memo::Memo;
 use crate::reads::Reads;
 use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
@@ -86,6 +87,7 @@ impl Store {
             limits,
             logs: logs.into_iter().map(|(id, saved)| (id, Box::new(Log::restore(saved)))).collect(),
             journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
+            memo: Memo::default(),
             background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
             reads: Reads::default(),
             tails: Tails::default(),
@@ -179,6 +181,14 @@ impl Store {
         store.scrub = Scrub::after(Duration::from_millis(store.timekeeper.uptime_ms()), Bookmark::read(disk));
         store.room.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
+    }
+
+    /// Blocks. Returns the earlier runs of which the machine's memory shows that the disk has all that they synced.
+    pub fn begin_run(&mut self, disk: &dyn Disk, run: Incarnation) -> io::Result<Vec<Incarnation>> {
+        let is_sound = !self.logs.values().any(|log| log.is_damaged());
+        let (memo, earlier) = Memo::begin(disk, run, self.frames(), is_sound)?;
+        self.memo = memo;
+        Ok(earlier)
     }
 
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.

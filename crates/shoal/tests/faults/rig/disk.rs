@@ -61,7 +61,7 @@ impl Disk {
 
     /// What a reboot does to the broker's memos.
     pub fn clear_memory(&self) {
-        _ = fs::remove_file(shoal_disk::memo_path(&self.data().join("metadata")));
+        shoal_disk::remove_memos_under(&self.data());
     }
 
     /// Takes every free byte.

@@ -1,0 +1,56 @@
+//! What the machine remembers of its disk of logs, so that the restart of a process need not cast doubt on it.
+//!
+//! Each run puts its name on the disk. After each sync, and before the store hears of it, the count of frames goes into
+//! a memo in the machine's memory. A run that finds both that name and that many frames has lost nothing, and is an *heir*.
+//! The count alone would not do, since another run may have reached it on another copy of the folder.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Incarnation, decode, encode};
+use shoal_disk::Disk;
+
+use crate::identity::Identity;
+
+/// Beyond it each heir takes the place of the last. The line begins anew with every run that writes a frame.
+const LONGEST_LINE: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Note<Line> {
+    /// The runs since whose start the disk has lost nothing, the newest last.
+    line: Line,
+    frames: u64,
+}
+
+/// The journal and the checkpoints share it. Until a run has begun, it notes nothing.
+#[derive(Clone, Default)]
+pub(crate) struct Memo(Option<(Incarnation, Arc<Mutex<u64>>)>);
+
+impl Memo {
+    /// Also returns the earlier runs whose heir this one is.
+    pub fn begin(
+        disk: &dyn Disk,
+        me: Incarnation,
+        frames: u64,
+        is_sound: bool,
+    ) -> io::Result<(Self, Vec<Incarnation>)> {
+        let last = Identity::replace_run(disk, me)?;
+        let is_honoured =
+            |it: &Note<Vec<_>>| is_sound && it.line.last() == last.as_ref() && it.frames <= frames;
+        let earlier = decode(&disk.memo()).ok().filter(is_honoured).map_or(Vec::new(), |note| note.line);
+        let line = Vec::from_iter(earlier.iter().take(LONGEST_LINE - 1).chain([&me]));
+        disk.leave_memo(&encode(&Note { line, frames }));
+        Ok((Self(Some((me, Arc::new(Mutex::new(frames))))), earlier))
+    }
+
+    /// The disk has synced so many frames, or a checkpoint in their place.
+    pub fn note(&self, disk: &dyn Disk, frames: u64) {
+        let Some((me, noted)) = &self.0 else { return };
+        let mut noted = noted.lock().expect("a panic ends the process");
+        if *noted < frames {
+            *noted = frames;
+            disk.leave_memo(&encode(&Note { line: [me].as_slice(), frames }));
+        }
+    }
+}
