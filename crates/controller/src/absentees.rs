@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, mark};
-use shoal_metadata::{Partition, Record, Refusal, RefusalKind};
+use shoal_metadata::{Duty, Record, Refusal, RefusalKind};
 
 use crate::draft::Draft;
 
@@ -24,19 +24,12 @@ pub fn give_up_on_request(draft: &mut Draft, id: BrokerId, since: Duration) -> R
     Ok(())
 }
 
-/// For a partition that has failed to elect. Returns whether it now waits for fewer.
-pub fn give_up_overdue(draft: &mut Draft, partition: &Partition) -> bool {
-    let image = draft.image();
-    let Some(wait) = image.settings().gone_after else { return false };
-    let mut overdue = image.awaited_by(partition);
-    overdue.retain(|&id| {
-        image.broker(id).is_some_and(|it| draft.history.unchanged_for(it, wait) <= draft.now())
-    });
-    for &id in &overdue {
-        mark!("controller: a broker is given up after the wait that was set");
+/// An election has done without it after `auto.gone.after.ms`. Others need not wait again, unless it seems to be well.
+pub fn give_up_overdue(draft: &mut Draft, id: BrokerId) {
+    mark!("controller: a broker is given up after the wait that was set");
+    if draft.image().duty(id).is_some_and(Duty::is_absent) {
         give_up(draft, id, "auto.gone.after.ms has passed");
     }
-    !overdue.is_empty()
 }
 
 fn give_up(draft: &mut Draft, id: BrokerId, why: &str) {

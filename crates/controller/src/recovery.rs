@@ -20,8 +20,8 @@ use std::mem;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Sender, mark};
-use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId, Sender, mark};
+use shoal_metadata::{Duty, Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
@@ -46,14 +46,18 @@ pub struct Reports {
 struct Heard {
     from: Sender,
     report: LogReport,
+    /// When this run first reported in this epoch.
+    since: Moment,
 }
 
 impl Reports {
     pub fn hear(&mut self, draft: &Draft, from: Sender, reports: &[LogReport]) {
         for &report in reports.iter().filter(|report| counts(draft.image(), from, report)) {
             let heard = self.heard.entry(report.partition).or_default();
+            let repeated = heard.iter().find(|it| it.from == from && it.report.epoch == report.epoch);
+            let since = repeated.map_or(draft.now(), |earlier| earlier.since);
             heard.retain(|earlier| earlier.from.id != from.id);
-            heard.push(Heard { from, report });
+            heard.push(Heard { from, report, since });
             self.stirred.push(report.partition);
         }
     }
@@ -69,12 +73,14 @@ impl Reports {
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
-            let mut outcome = self.winner(draft, resignations, id, &before);
-            if outcome.is_none() && absentees::give_up_overdue(draft, &before) {
-                outcome = self.winner(draft, resignations, id, &before);
-            }
-            let Some((winner, report)) = outcome else { continue };
+            let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
+            if self.is_overdue(draft, id) {
+                let is_heard =
+                    |&it: &BrokerId| self.of(draft.image(), id, it).is_some_and(|its| report.covers(&its));
+                let passed_over = Vec::from_iter(before.holders().filter(|it| !is_heard(it)));
+                passed_over.into_iter().for_each(|broker| absentees::give_up_overdue(draft, broker));
+            }
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
             let epoch = self.crown(draft, id, &before, before.clone(), winner, rng);
@@ -181,6 +187,20 @@ impl Reports {
         })
     }
 
+    /// Whether the election has waited for as long as an operator has set.
+    fn is_overdue(&self, draft: &Draft, id: PartitionId) -> bool {
+        let has_lasted = |wait| self.current(draft.image(), id).any(|it| draft.now() - it.since >= wait);
+        draft.image().settings().gone_after.is_some_and(has_lasted)
+    }
+
+    /// Whether the election may do without the broker's log.
+    fn is_excused(&self, draft: &Draft, id: PartitionId, broker: BrokerId) -> bool {
+        let image = draft.image();
+        let is_missing =
+            || self.of(image, id, broker).is_none() || image.duty(broker).is_some_and(Duty::is_absent);
+        image.is_gone(broker) || self.is_overdue(draft, id) && is_missing()
+    }
+
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
@@ -192,8 +212,9 @@ impl Reports {
         id: PartitionId,
         partition: &Partition,
     ) -> Option<(BrokerId, LogReport)> {
-        let is_silent = |broker| draft.is_serving(broker) && self.of(draft.image(), id, broker).is_none();
-        if partition.in_sync().chain(draft.image().outsiders(id)).any(is_silent) {
+        let is_awaited = |it| self.of(draft.image(), id, it).is_none() && !self.is_excused(draft, id, it);
+        let with_logs = partition.in_sync().chain(draft.image().outsiders(id));
+        if with_logs.filter(|&broker| draft.is_serving(broker)).any(is_awaited) {
             return None;
         }
         let is_shunned =
@@ -234,7 +255,10 @@ impl Reports {
         let holds_all = |it: &Replica| it.standing == Standing::Trusted && !yields(it);
         let wins = if members().any(|member| holds_all(member) && is_covered(member)) {
             true
-        } else if partition.holders().any(|it| self.of(image, id, it).is_none() && !image.is_gone(it)) {
+        } else if partition
+            .holders()
+            .any(|it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it))
+        {
             mark!("controller: restarted replicas wait for one that is down", if !image.awaited_by(partition).is_empty());
             false
         } else if members().all(is_covered) {
@@ -243,7 +267,7 @@ impl Reports {
             let is_evidence = |member: &Replica| {
                 image.has_sound_disk(member) && report(member).is_some_and(|its| !its.is_blank())
             };
-            members().all(|member| is_covered(member) || image.is_gone(member.broker))
+            members().all(|member| is_covered(member) || self.is_excused(draft, id, member.broker))
                 && members().any(|member| is_covered(member) && is_evidence(member))
         };
         mark!("controller: an election does without a broker that is gone", if wins && partition.in_sync().any(|it| image.is_gone(it)));

@@ -13,6 +13,12 @@ fn world() -> World {
     World::with_one_partition(4)
 }
 
+fn unattended(wait_ms: &str) -> World {
+    let mut world = world();
+    world.set("auto.gone.after.ms", wait_ms);
+    world
+}
+
 #[test]
 fn a_dead_leader_is_replaced_and_dropped_in_one_commit() {
     let mut world = world();
@@ -140,7 +146,7 @@ fn growth_waits_a_moment_for_company_but_a_shrink_does_not() {
 
 #[test]
 fn two_reports_elect_by_stamp_before_length() {
-    let mut world = world();
+    let mut world = unattended("3000");
     world.restart([1, 2, 3]);
     // Damage to a log that was reported begins an epoch. No log can have the stamp of one that has not begun.
     for _ in 0..7 {
@@ -185,7 +191,7 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
 #[test]
 fn a_promise_that_was_recalled_outlasts_later_elections() {
     for reporters in [&[1, 2, 3][..], &[1, 3]] {
-        let mut world = world();
+        let mut world = unattended("3000");
         for promised_by_2 in [7, 0] {
             world.restart([1, 2, 3]);
             for wait in [5000, 0] {
@@ -237,7 +243,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
 
 #[test]
 fn a_dead_broker_with_the_furthest_log_is_waited_for_unless_two_others_report() {
-    let mut world = world();
+    let mut world = unattended("0");
     world.restart([1, 2, 3]);
     world.report(1, 0, 9);
     world.fence([1]);
@@ -259,7 +265,7 @@ fn no_leader_is_forced_once_a_copy_that_the_operator_counted_on_is_down() {
 
 #[test]
 fn any_two_replicas_that_outlive_a_blackout_recover() {
-    let mut world = world();
+    let mut world = unattended("3000");
     world.restart([0]);
     world.fence([1]);
     world.restart([1]);
@@ -275,7 +281,7 @@ fn any_two_replicas_that_outlive_a_blackout_recover() {
 
 #[test]
 fn a_change_of_controller_after_a_blackout_does_not_end_the_wait_for_the_third() {
-    let mut world = world();
+    let mut world = unattended("3000");
     world.wait(60_000);
     world.restart([0, 1, 2]);
     world.fence([3]);
@@ -389,7 +395,7 @@ fn one_controller_always_skips_as_many_epochs() {
 
 #[test]
 fn a_damaged_log_does_not_yield_to_a_blank_one() {
-    let mut world = world();
+    let mut world = unattended("0");
     world.fence([3]);
     world.restart([1, 2]);
     for (broker, end) in [(1, LogReport::YIELDS), (2, 0)] {

@@ -1,5 +1,6 @@
 //! The controller, driven through its public interface by a make-believe cluster.
 
+mod absentees;
 mod admin;
 mod chaos;
 mod failover;

@@ -220,6 +220,16 @@ impl World {
     }
 
     pub fn queue_start(&mut self, id: i32, rack: String) {
+        self.queue_run(id, rack, false);
+    }
+
+    /// A restart whose machine remembers that the disk has lost nothing.
+    pub fn resume(&mut self, id: i32) {
+        self.queue_run(id, self.image.broker(BrokerId(id)).unwrap().rack().to_owned(), true);
+        self.commit();
+    }
+
+    fn queue_run(&mut self, id: i32, rack: String, is_heir: bool) {
         self.incarnations += 1;
         let registration = Registration {
             id: BrokerId(id),
@@ -234,7 +244,7 @@ impl World {
         self.controller.handle_request(
             self.now,
             registration.sender(),
-            Request::Register { registration, replaces, is_heir: false },
+            Request::Register { registration, replaces, is_heir },
         );
     }
 
