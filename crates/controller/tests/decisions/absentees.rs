@@ -1,0 +1,151 @@
+//! By default restarted replicas wait for every holder. `failover` tells the same stories with `auto.gone.after.ms`.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, LeaderEpoch};
+use shoal_metadata::{Admin, LogReport, RefusalKind, Request};
+
+use crate::world::{P, World};
+
+const AN_HOUR: u64 = 3_600_000;
+
+fn world() -> World {
+    let mut world = World::with_one_partition(4);
+    world.set("rebuild.after.ms", "86400000");
+    world
+}
+
+fn gone(world: &World, broker: i32) -> Admin {
+    let broker = BrokerId(broker);
+    Admin::Gone { broker, since: world.image.broker(broker).map_or(Duration::ZERO, |it| it.health.since) }
+}
+
+/// Each is a broker, a stamp and an end. They are repeated after an hour.
+fn report_for_long(world: &mut World, reports: &[(i32, i32, i64)]) {
+    for wait in [AN_HOUR, 0] {
+        reports.iter().for_each(|&(from, stamp, end)| world.report(from, stamp, end));
+        world.wait(wait);
+    }
+}
+
+fn report(world: &World, end: i64) -> LogReport {
+    let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
+    LogReport { partition: P, epoch, stamp, start: 0, promised: 0, committed: 0, end, committed_within: None }
+}
+
+#[test]
+fn all_reports_elect_by_stamp_before_length() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    for _ in 0..7 {
+        world.report(3, 0, 0);
+        world.send(3, Request::ReportDamage(vec![P]));
+    }
+    report_for_long(&mut world, &[(1, 6, 100), (2, 7, 40)]);
+    assert_eq!(world.show(), "1? 2? 3?");
+    world.report(3, 0, 0);
+    assert_eq!(world.show(), "1? 2* 3?");
+}
+
+#[test]
+fn two_replicas_wait_through_any_time_and_controller_until_the_third_is_gone() {
+    let mut world = world();
+    world.restart([0, 1, 2]);
+    world.fence([3]);
+    for _ in 0..2 {
+        report_for_long(&mut world, &[(1, 0, 5), (2, 0, 5)]);
+        assert_eq!(world.show(), "1? 2? 3");
+        world.replace_controller();
+    }
+    assert_eq!(world.image.awaited(), [(BrokerId(3), 1)].into());
+    world.admin(gone(&world, 3)).unwrap();
+    world.replace_controller();
+    [1, 2].into_iter().for_each(|broker| world.report(broker, 0, 5));
+    assert_eq!(world.show(), "1* 2? 3");
+}
+
+#[test]
+fn a_dead_broker_with_the_furthest_log_is_waited_for_until_it_is_gone() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    world.report(1, 0, 9);
+    world.fence([1]);
+    report_for_long(&mut world, &[(2, 0, 5), (3, 0, 6)]);
+    assert_eq!(world.show(), "1? 2? 3?");
+    world.admin(gone(&world, 1)).unwrap();
+    world.report(3, 0, 6);
+    assert_eq!(world.show(), "1? 2? 3*");
+}
+
+#[test]
+fn a_damaged_log_yields_to_no_blank_one_and_a_dropped_replica_is_waited_for() {
+    let mut world = world();
+    world.fence([3]);
+    world.restart([1, 2]);
+    let blank = LogReport { stamp: None, ..report(&world, 0) };
+    world.send(2, Request::ReportLogs(vec![blank]));
+    report_for_long(&mut world, &[(1, 0, 5)]);
+    assert_eq!(world.show(), "1? 2? 3-");
+    world.admin(gone(&world, 3)).unwrap();
+    world.send(1, Request::ReportLogs(vec![LogReport { end: LogReport::YIELDS, ..blank }]));
+    assert_eq!(world.show(), "1? 2? 3-");
+    world.report(1, 0, 5);
+    assert_eq!(world.show(), "1* 2? 3-");
+}
+
+#[test]
+fn a_promise_that_was_recalled_outlasts_a_broker_that_is_gone() {
+    let mut world = world();
+    let tell = |world: &mut World, broker, promised, end| {
+        let report = LogReport { promised, committed: 9, ..report(world, end) };
+        world.send(broker, Request::ReportLogs(vec![report]));
+    };
+    for (promised_by_2, is_gone) in [(7, false), (0, false), (0, true)] {
+        world.restart([1, 2, 3]);
+        if is_gone {
+            world.fence([2]);
+            world.admin(gone(&world, 2)).unwrap();
+        } else {
+            tell(&mut world, 2, promised_by_2, 9);
+        }
+        tell(&mut world, 1, 0, 10);
+        tell(&mut world, 3, 0, 9);
+        assert_eq!(world.show(), "1* 2? 3?");
+        assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), 7);
+    }
+}
+
+#[test]
+fn a_broker_is_gone_only_for_the_absence_that_was_meant() {
+    let mut world = world();
+    assert_eq!(world.admin(gone(&world, 9)), Err(RefusalKind::UnknownBroker));
+    assert_eq!(world.admin(gone(&world, 3)), Err(RefusalKind::PreferredUnavailable));
+    for has_restarted in [false, true] {
+        world.fence([3]);
+        let late = gone(&world, 3);
+        world.admin(late.clone()).unwrap();
+        assert!(world.image.is_gone(BrokerId(3)));
+        world.wait(100);
+        if has_restarted {
+            world.restart([3])
+        } else {
+            world.send(3, Request::Return)
+        }
+        world.fence([3]);
+        assert_eq!(world.admin(late), Err(RefusalKind::PreferredUnavailable));
+        assert!(!world.image.is_gone(BrokerId(3)));
+    }
+}
+
+#[test]
+fn an_heir_keeps_its_standing_but_not_its_epoch() {
+    let mut world = world();
+    world.resume(1);
+    assert_eq!((world.show().as_str(), world.p().epoch.0), ("1 2* 3", 1));
+    world.fence([1, 3]);
+    world.resume(2);
+    assert_eq!((world.show().as_str(), world.p().epoch.0), ("1 2* 3", 2));
+    world.restart([2]);
+    world.resume(2);
+    assert_eq!(world.show(), "1 2? 3");
+}
