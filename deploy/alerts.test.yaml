@@ -23,6 +23,22 @@ tests:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "7 partitions have no leader, and can be neither written nor read." }
 
+  - name: a wait for an absent broker is told even without a controller, and ends with the controller's word
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 0+0x4 1x5 }
+      - { series: 'shoal_has_controller{job="shoal",instance="b"}', values: 0+0x10 }
+      - { series: 'shoal_cluster_brokers_awaited{job="shoal",instance="a"}', values: 1x4 0+0x5 }
+      - { series: 'shoal_cluster_brokers_awaited{job="shoal",instance="b"}', values: 1x10 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: ShoalWaitsForBroker
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations:
+              summary: "Restarted brokers wait for an absent one. Bring it back, or run the `shoal gone` that `shoal status` names."
+      - { eval_time: 8m, alertname: ShoalWaitsForBroker }
+
   - name: a useless broker is noticed, whether or not it could be demoted
     interval: 1m
     input_series:

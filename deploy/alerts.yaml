@@ -11,6 +11,16 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have no leader, and can be neither written nor read."
 
+      - alert: ShoalWaitsForBroker
+        # A broker that is only cut off may have old news, so it counts only if none has a controller.
+        expr: >-
+          (max by (job) (shoal_cluster_brokers_awaited and on (job, instance) shoal_has_controller == 1)
+          or max by (job) (shoal_cluster_brokers_awaited)) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Restarted brokers wait for an absent one. Bring it back, or run the `shoal gone` that `shoal status` names."
+
       - alert: ShoalPartitionsReadOnly
         expr: max by (job) (shoal_cluster_partitions_read_only and on (job, instance) shoal_has_controller == 1) > 0
         for: 30s

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, mark};
-use shoal_metadata::{Duty, Record, Refusal, RefusalKind};
+use shoal_metadata::{Partition, Record, Refusal, RefusalKind};
 
 use crate::draft::Draft;
 
@@ -24,10 +24,10 @@ pub fn give_up_on_request(draft: &mut Draft, id: BrokerId, since: Duration) -> R
     Ok(())
 }
 
-/// An election has done without it after `auto.gone.after.ms`. Others need not wait again, unless it seems to be well.
-pub fn give_up_overdue(draft: &mut Draft, id: BrokerId) {
-    mark!("controller: a broker is given up after the wait that was set");
-    if draft.image().duty(id).is_some_and(Duty::is_absent) {
+/// The partition's election has lasted for `auto.gone.after.ms`.
+pub fn give_up_overdue(draft: &mut Draft, partition: &Partition) {
+    for id in draft.image().awaited_by(partition) {
+        mark!("controller: a broker is given up after the wait that was set");
         give_up(draft, id, "auto.gone.after.ms has passed");
     }
 }

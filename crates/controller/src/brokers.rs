@@ -155,7 +155,7 @@ fn register(
     let registered = image.broker(new.id).map(Broker::incarnation);
     let change = match image.broker(new.id) {
         Some(before) if before.registration.disk_id() != new.disk_id() => Change::ChangedDisk,
-        Some(_) if is_heir => Change::Resumed,
+        Some(before) if is_heir && !image.has_leapt_since(before) => Change::Resumed,
         Some(_) => Change::Restarted,
         None => Change::Joined,
     };

@@ -73,14 +73,11 @@ impl Reports {
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
+            if self.is_overdue(draft, id) {
+                absentees::give_up_overdue(draft, &before);
+            }
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
-            if self.is_overdue(draft, id) {
-                let is_heard =
-                    |&it: &BrokerId| self.of(draft.image(), id, it).is_some_and(|its| report.covers(&its));
-                let passed_over = Vec::from_iter(before.holders().filter(|it| !is_heard(it)));
-                passed_over.into_iter().for_each(|broker| absentees::give_up_overdue(draft, broker));
-            }
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
             let epoch = self.crown(draft, id, &before, before.clone(), winner, rng);
@@ -253,12 +250,11 @@ impl Reports {
         }
         let is_covered = |member: &Replica| report(member).is_some_and(|its| furthest.covers(&its));
         let holds_all = |it: &Replica| it.standing == Standing::Trusted && !yields(it);
+        let have_all_restarted = !members().filter_map(report).any(|it| it.was_trusted);
+        let is_awaited = |it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it);
         let wins = if members().any(|member| holds_all(member) && is_covered(member)) {
             true
-        } else if partition
-            .holders()
-            .any(|it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it))
-        {
+        } else if have_all_restarted && partition.holders().any(is_awaited) {
             mark!("controller: restarted replicas wait for one that is down", if !image.awaited_by(partition).is_empty());
             false
         } else if members().all(is_covered) {

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
+/// Past lost decisions. It is ten times the leap of a forced election, which may be among them.
+const LEAP: u32 = 100_000;
 
 /// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
 /// to each other, and the controller tries its decisions on a copy.
@@ -117,6 +119,11 @@ impl Image {
             Standing::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
             Standing::Behind => true,
         })
+    }
+
+    /// Whether decisions may have been lost since the broker registered, and with them that it fell out of sync.
+    pub fn has_leapt_since(&self, broker: &Broker) -> bool {
+        self.registrations.wrapping_sub(broker.ordinal) >= LEAP
     }
 
     /// Whether this is the broker's newest registered run.
@@ -230,8 +237,6 @@ impl Image {
     /// registrations that those gave out, so each count moves on by more than they can have used. The in-sync sets on
     /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self) {
-        /// Ten times the leap of a forced election, which may be among them.
-        const LEAP: u32 = 100_000;
         self.registrations += LEAP;
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));

@@ -158,6 +158,8 @@ pub struct LogReport {
     pub end: Offset,
     /// Only a deposed leader can know of a [reach](Self::reach), short of its own, beyond which nothing was committed.
     pub committed_within: Option<Reach>,
+    /// This run has been trusted with the log, and is a suspect only for its damage.
+    pub was_trusted: bool,
 }
 
 impl LogReport {

@@ -82,11 +82,15 @@ impl Image {
             hearing + &if_this_lasts
         } else {
             let present = Vec::from_iter(up.into_iter().filter(|it| !awaited.contains(it)));
-            let has = if present.len() == 1 { "has" } else { "have" };
-            let (awaited, present) = (list(&awaited, "and"), list(&present, "and"));
-            format!(
-                "waiting for {awaited} to return: {present} {has} restarted or found damage, and may lack writes"
-            )
+            let (awaited, names) = (list(&awaited, "and"), list(&present, "and"));
+            match present.len() {
+                1 => format!(
+                    "waiting for {awaited} to return: {names} has restarted or found damage, and may lack writes"
+                ),
+                _ => format!(
+                    "waiting for {awaited} to return, which may hold more: {names} have restarted or found damage{if_this_lasts}"
+                ),
+            }
         })
     }
 }

@@ -35,6 +35,8 @@ const MOST_VAIN_YIELDS: u32 = 3;
 
 #[derive(Default)]
 pub struct Damage {
+    /// Whether we were trusted when this run found it.
+    pub was_trusted: bool,
     report: Report,
     reread_to_skip: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
@@ -164,6 +166,7 @@ impl Replicas {
                 // A broker that has been demoted for a stall cannot take over.
                 others.retain(|&it| cx.image.broker(it).is_some_and(|it| it.fitness() != Fitness::Stalled));
             }
+            damage.was_trusted |= !ours.is_empty();
             if ours.is_empty() {
                 damage.report = Report::Unsent;
             } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {

@@ -53,6 +53,7 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
         committed,
         end,
         committed_within: None,
+        was_trusted: false,
     }
 }
 
@@ -109,6 +110,7 @@ impl Replicas {
                 if (cx.store.synced() >= *written || ours() == Some(Standing::Trusted)) && asked.again(cx) {
                     let mut report = report_of(id, *epoch, cx.log(id));
                     report.committed_within = *committed_within;
+                    report.was_trusted = self.damaged.get(&id).is_some_and(|damage| damage.was_trusted);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }

@@ -30,7 +30,17 @@ fn report_for_long(world: &mut World, reports: &[(i32, i32, i64)]) {
 
 fn report(world: &World, end: i64) -> LogReport {
     let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
-    LogReport { partition: P, epoch, stamp, start: 0, promised: 0, committed: 0, end, committed_within: None }
+    LogReport {
+        partition: P,
+        epoch,
+        stamp,
+        start: 0,
+        promised: 0,
+        committed: 0,
+        end,
+        committed_within: None,
+        was_trusted: false,
+    }
 }
 
 #[test]

@@ -135,6 +135,7 @@ impl Chaos {
                 committed: 0,
                 end,
                 committed_within: None,
+                was_trusted: false,
             }
         });
         self.world.queue(broker, Request::ReportLogs(reports.collect()));

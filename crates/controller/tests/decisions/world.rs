@@ -295,6 +295,7 @@ impl World {
             committed: 0,
             end,
             committed_within: None,
+            was_trusted: false,
         };
         self.send(from, Request::ReportLogs(vec![report]));
     }

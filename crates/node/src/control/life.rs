@@ -26,6 +26,8 @@ pub struct Circumstances<'a> {
     pub disk_full: bool,
     /// We are a voter, and if we exit now the others will not be able to take us back.
     pub awaits_anchors: bool,
+    /// We are a voter whose metadata may have gone back, and the in-sync sets on record with it.
+    pub is_vote_in_doubt: bool,
     /// It matters only to a broker that has a floating address.
     pub address: OwnAddress,
 }
@@ -184,7 +186,7 @@ impl Life {
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
         let registration = self.me.clone();
-        let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run));
+        let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
             _ if self.me.floating_ip.is_none() => {
@@ -234,8 +236,16 @@ mod tests {
                 image.apply(record, &mut Delta::default());
                 let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();
                 let (image, address) = (&image, OwnAddress::Unwanted);
-                let world =
-                    Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
+                let world = Circumstances {
+                    image,
+                    controller,
+                    stalled,
+                    late,
+                    disk_full,
+                    awaits_anchors,
+                    is_vote_in_doubt: false,
+                    address,
+                };
                 life.poll(Moment::START, &world)
             };
             step_after(Record::BrokerRegistered(me.into()));

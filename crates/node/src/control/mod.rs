@@ -406,7 +406,18 @@ impl ControlPlane {
         let (image, controller) = (self.quorum.image(), self.status.controller);
         let (disk_full, awaits_anchors) = (self.vitals.disk_full, self.quorum.awaits_anchors());
         let address = self.addresses.own_address(now.at, image);
-        let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
+        let is_vote_in_doubt =
+            !self.quorum.is_trusted() && self.status.voters.iter().any(|it| it.id == self.me.id);
+        let world = Circumstances {
+            image,
+            controller,
+            stalled,
+            late,
+            disk_full,
+            awaits_anchors,
+            is_vote_in_doubt,
+            address,
+        };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
             Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),

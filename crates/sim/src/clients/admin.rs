@@ -235,6 +235,20 @@ impl Sim {
         }
     }
 
+    /// An operator who looks at a status each second, and gives up whoever it names twice in a row.
+    pub async fn attend(&self) {
+        let mut named = Vec::new();
+        loop {
+            self.sleep(secs(1)).await;
+            let Some(controller) = self.controller() else { continue };
+            let awaited = self.status_at(controller).await.map_or(Vec::new(), |status| status.awaited);
+            for &broker in awaited.iter().filter(|it| named.contains(*it)) {
+                _ = self.ask_as_shoal(controller, &format!(r#""ask":"gone","broker":{broker}"#)).await;
+            }
+            named = awaited;
+        }
+    }
+
     pub async fn limit_producer_state(&self, bytes: u64) {
         self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
     }

@@ -8,7 +8,7 @@ use crate::cast::*;
 /// Execution 13.
 #[test]
 fn two_empty_disks_do_not_outvote_the_third_copy() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         blackout(sim);
         [A, B].into_iter().for_each(|broker| sim.wipe(broker, Drive::BOTH));
@@ -27,7 +27,7 @@ fn two_empty_disks_do_not_outvote_the_third_copy() {
 /// They are the same disks as ever, so only their reports can show that they are blank.
 #[test]
 fn two_disks_from_before_the_topic_do_not_outvote_the_third_copy() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         blackout(sim);
@@ -98,7 +98,7 @@ fn copies_in_sync_that_are_all_unmounted_are_waited_for() {
 #[test]
 fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
     for quiet_for in [ms(0), ms(2000)] {
-        apart(async move |sim| {
+        apart_going_on(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let copies = [A, B].map(|broker| sim.copy_disks(broker));
             producer.write().await;

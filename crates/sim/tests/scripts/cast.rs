@@ -123,3 +123,33 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
     let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
 }
+
+/// How restarted brokers come to go on without an absent one.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Setting,
+    /// Under the defaults. An operator says that a broker is gone once a status has named it for a second.
+    Command,
+}
+
+impl Way {
+    pub const BOTH: [Self; 2] = [Self::Setting, Self::Command];
+
+    pub async fn prepare(self, sim: &Sim) {
+        match self {
+            Self::Setting => sim.go_unattended().await,
+            Self::Command => _ = sim.spawn(async |sim| sim.attend().await),
+        }
+    }
+}
+
+/// As [`apart`], once in each [`Way`].
+pub fn apart_going_on(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
+    for way in Way::BOTH {
+        let story = story.clone();
+        apart(async move |sim| {
+            way.prepare(sim).await;
+            story(sim).await;
+        });
+    }
+}

@@ -441,7 +441,7 @@ fn a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch() {
 /// Seed 45000436 of 0272723. It repeats its report of the damage, and each one voided the reports of the others.
 #[test]
 fn a_damaged_copy_that_hears_no_metadata_holds_up_no_election() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B, C]).await;
         sim.delay_metadata(A, secs(300));
         flip(sim, A, 100);
@@ -681,7 +681,7 @@ fn once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause() {
 /// Seed 97002915 of d6bdc8e. Only A could mend B or feed C, and it hears no metadata.
 #[test]
 fn damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let backup = sim.copy_disks(C);
         producer.record_bytes = 100;

@@ -3,6 +3,7 @@
 //! The numbered executions are those of `docs/design.md`, section 8. Every check of the seeded runs applies
 //! throughout, and at the end the cluster is healed and everything is read again.
 
+mod absentees;
 mod answers;
 mod blank_disks;
 mod bounds;

@@ -229,8 +229,16 @@ fn restore_device(sim: &Sim, backup: &Backup) {
 }
 
 /// Two disks are rolled back some time after a write. The third broker starts this much later than the others.
-fn two_old_disks_and_a_late_third(restore: fn(&Sim, &Backup), since_the_write: Duration, late_by: Duration) {
+fn two_old_disks_and_a_late_third(
+    restore: fn(&Sim, &Backup),
+    since_the_write: Duration,
+    late_by: Duration,
+    way: Option<Way>,
+) {
     apart(async move |sim| {
+        if let Some(way) = way {
+            way.prepare(sim).await;
+        }
         let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
@@ -255,23 +263,27 @@ fn two_old_disks_and_a_late_third(restore: fn(&Sim, &Backup), since_the_write: D
 
 #[test]
 fn two_old_disks_give_a_third_copy_the_time_to_start_after_a_blackout() {
-    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, secs(4));
+    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, secs(4), None);
 }
 
 #[test]
 fn two_disks_that_were_copied_from_backups_wait_for_the_third() {
-    two_old_disks_and_a_late_third(Sim::restore_files, Duration::ZERO, FOR_GOOD);
+    for way in Way::BOTH {
+        two_old_disks_and_a_late_third(Sim::restore_files, Duration::ZERO, FOR_GOOD, Some(way));
+    }
 }
 
 #[test]
 fn two_snapshots_that_the_metadata_has_left_behind_wait_for_the_third() {
-    two_old_disks_and_a_late_third(restore_device, RECORDED, FOR_GOOD);
+    for way in Way::BOTH {
+        two_old_disks_and_a_late_third(restore_device, RECORDED, FOR_GOOD, Some(way));
+    }
 }
 
 /// The metadata knows of nothing newer, but the log of another partition does.
 #[test]
 fn two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let [.., witness] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
         let (_, mut elsewhere) = written(sim, "u", &[witness, A, B]).await;
@@ -301,7 +313,7 @@ const REPORTED: Duration = secs(2);
 
 #[test]
 fn two_snapshots_that_the_controller_knows_to_be_old_wait_for_the_third() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
@@ -316,16 +328,15 @@ fn two_snapshots_that_the_controller_knows_to_be_old_wait_for_the_third() {
     });
 }
 
-/// A known bug: `journal/bug-two-old-disks-outvote.md`.
+/// Nothing that is up shows that they are old.
 #[test]
-#[should_panic(expected = "the good copy was outvoted")]
 fn two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later() {
-    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, FOR_GOOD);
+    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, FOR_GOOD, None);
 }
 
 #[test]
 fn one_restored_disk_beside_a_sound_one_needs_no_third() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (_, mut producer) = written(sim, "t", &[C, A, B]).await;
         let copy = sim.copy_disks(A);
         let last = producer.write().await;
@@ -385,7 +396,7 @@ fn a_snapshot_stays_old_whatever_it_writes_and_the_right_disk_ends_the_wait() {
 
 #[test]
 fn disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies_still_wait() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
         for (topic, broker) in [("a", A), ("b", B)] {
             written(sim, topic, &[broker]).await;
@@ -408,7 +419,7 @@ fn disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies
 /// Nothing but the copy that is out of sync shows that the two disks are old.
 #[test]
 fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let [.., outsider] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
@@ -453,7 +464,7 @@ fn nor_do_they_after_a_take_over() {
 
 #[test]
 fn two_old_disks_do_not_outvote_a_copy_that_was_just_removed() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let [.., removed] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A, B, removed]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));

@@ -8,6 +8,7 @@ mod deletion;
 mod failing_work;
 mod faults;
 mod marks;
+mod memos;
 mod mending;
 mod producer_budget;
 mod rig;
