@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::{ClockState, Duty, Image, QuorumStatus};
+use shoal_metadata::{Absence, ClockState, Duty, Image, QuorumStatus};
 
 use crate::census::Census;
 use crate::{Counts, Losses, TopicSummary, findings};
@@ -50,7 +50,10 @@ pub struct Status {
     pub voters: Vec<i32>,
     /// What [`Question::Excuse`](crate::Question::Excuse) must name, if that would give the cluster a controller.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub absences: Vec<shoal_metadata::Absence>,
+    pub absences: Vec<Absence>,
+    /// The absent brokers that an election waits for, until they return or are said to be gone.
+    #[serde(default)]
+    pub awaited: Vec<i32>,
     pub partitions: Counts,
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
@@ -210,6 +213,13 @@ impl Status {
         let brokers: Vec<_> = brokers.collect();
         let mut voters: Vec<_> = from.quorum.voters.iter().map(|voter| voter.id.0).collect();
         voters.sort_unstable();
+        let awaited = match partitions.offline {
+            _ if !from.quorum.absences.is_empty() => {
+                Vec::from_iter(Absence::voters(&from.quorum.absences).iter().map(|id| id.0))
+            }
+            0 => Vec::new(),
+            _ => from.image.awaited().keys().map(|id| id.0).collect(),
+        };
         let (health, headline) = findings::verdict(from, partitions, &brokers);
         Self {
             health,
@@ -222,6 +232,7 @@ impl Status {
             controller: from.quorum.controller.map(|id| id.0),
             voters,
             absences: from.quorum.absences.clone(),
+            awaited,
             partitions,
             brokers,
             topics,

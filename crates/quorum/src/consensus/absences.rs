@@ -30,10 +30,10 @@ impl Absences {
 }
 
 /// Ends a sentence about these missing voters.
-pub fn advise_going_on(missing: impl IntoIterator<Item = BrokerId>) -> String {
+pub fn advise_going_on(missing: &[BrokerId]) -> String {
     format!(
         "to go on without them, run `shoal gone {}`, which loses decisions if a disk that answers has been restored",
-        Vec::from_iter(missing.into_iter().map(|id| id.to_string())).join(" ")
+        Vec::from_iter(missing.iter().map(BrokerId::to_string)).join(" ")
     )
 }
 
@@ -148,7 +148,7 @@ impl Consensus {
             )
         };
         let advice = match can_go_on {
-            true => advise_going_on(missing.iter().copied()),
+            true => advise_going_on(&missing),
             false => format!(
                 "if they never will, restart one surviving voter with --take-over {term}, which loses any decision \
                  that only the missing ones hold"

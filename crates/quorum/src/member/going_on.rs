@@ -1,6 +1,5 @@
 //! Without a controller, any broker can tell an operator whom the voters wait for, and pass on the word to go on.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_base::Moment;
@@ -40,13 +39,9 @@ impl Member {
     }
 
     pub(super) fn awaited_by_voters(&self, now: Moment) -> Option<String> {
-        let missing = BTreeSet::from_iter(self.absences(now).iter().map(|it| it.of));
+        let missing = Absence::voters(&self.absences(now));
         (!missing.is_empty()).then(|| {
-            format!(
-                ", who wait for voters {} to return; {}",
-                listed(&missing),
-                advise_going_on(missing.clone())
-            )
+            format!(", who wait for voters {} to return; {}", listed(&missing), advise_going_on(&missing))
         })
     }
 }

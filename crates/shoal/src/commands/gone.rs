@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
 use shoal_client::Client;
-use shoal_metadata::words;
+use shoal_metadata::{Absence, words};
 use shoal_view::{BrokerState, Question, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -67,6 +67,10 @@ pub fn run(Args { brokers, yes, connect }: Args) -> Result<()> {
             requests
         } else {
             ensure_all_are_named(&status, &brokers)?;
+            status
+                .findings
+                .iter()
+                .try_for_each(|it| print::line(format!("Broker {}: {}", status.seen_by, it.what)))?;
             accept_risk()?;
             let give_up = Instant::now() + TIME_TO_ELECT;
             elect(&client, Question::Excuse { absences: status.absences }, give_up).await?;
@@ -99,7 +103,7 @@ async fn first_look(client: &Client) -> Result<Status> {
 }
 
 fn ensure_all_are_named(status: &Status, brokers: &[BrokerId]) -> Result<()> {
-    let awaited = Vec::from_iter(BTreeSet::from_iter(status.absences.iter().map(|it| it.of)));
+    let awaited = Absence::voters(&status.absences);
     let mut present = status.absences.iter().map(|it| it.seen_by.id).chain([BrokerId(status.seen_by)]);
     if let Some(live) = present.find(|it| brokers.contains(it)) {
         bail!("nothing was changed: broker {live} is up; the voters wait for {}", words::brokers(&awaited));

@@ -130,7 +130,7 @@ fn two_of_three_voters_come_back_empty_and_wait_for_the_third_and_a_second_disk(
         cluster.await_log(0, "waiting for an answer from");
         cluster.start(&[2]);
         // The third cannot tell whether the others decided anything without it.
-        cluster.await_status(2, &["Failing.", "a second broker with its own metadata", "--take-over"]);
+        cluster.await_status(2, &["Failing.", "the disks of voters 0, 1", "--take-over"]);
         cluster.kill(&[0]);
         cluster.disk(0).mount_again("");
         cluster.start(&[0]);

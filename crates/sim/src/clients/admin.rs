@@ -216,6 +216,7 @@ impl Sim {
 
     /// From now on the cluster goes on without an absent broker by itself, soon enough for the 15 s.
     pub async fn go_unattended(&self) {
+        self.world().checks.is_unattended = true;
         self.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
     }
 
@@ -244,12 +245,35 @@ impl Sim {
         self.ask_as_shoal(at, &format!(r#""ask":"excuse","absences":{absences}"#)).await
     }
 
-    /// Waits until the voters name whom they wait for, and has them elect a controller without those.
-    pub async fn elect_without(&self, absent: &[BrokerId]) {
-        let is_named = || self.awaited_voters() == absent.iter().copied().collect();
-        self.expect(secs(15), "the absent voters are named", is_named).await;
-        self.excuse_absent_voters().await.expect("the voters take the operator's word");
-        self.expect(secs(5), "the rest elect a controller", || self.controller().is_some()).await;
+    /// Says that a broker is gone, until the controller has it on record.
+    pub async fn go_on_without(&self, broker: BrokerId) {
+        while self.say_gone(broker).await.is_err() {
+            if self.awaited_voters().contains(&broker) {
+                _ = self.excuse_absent_voters().await;
+            }
+            self.sleep(ms(200)).await;
+        }
+    }
+
+    /// An operator who looks at a status each second, and gives up whoever it names twice in a row.
+    pub async fn attend(&self) {
+        let mut named = Vec::new();
+        loop {
+            self.sleep(secs(1)).await;
+            let Some(controller) = self.controller() else {
+                let awaited = Vec::from_iter(self.awaited_voters().iter().map(|it| it.0));
+                if !awaited.is_empty() && awaited == named {
+                    _ = self.excuse_absent_voters().await;
+                }
+                named = awaited;
+                continue;
+            };
+            let awaited = self.status_at(controller).await.map_or(Vec::new(), |status| status.awaited);
+            for &broker in awaited.iter().filter(|it| named.contains(*it)) {
+                _ = self.ask_as_shoal(controller, &format!(r#""ask":"gone","broker":{broker}"#)).await;
+            }
+            named = awaited;
+        }
     }
 
     pub async fn limit_producer_state(&self, bytes: u64) {
