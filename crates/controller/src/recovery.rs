@@ -16,11 +16,12 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::mem;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId, Sender, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId, Sender, Work, mark};
 use shoal_metadata::{Duty, Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
@@ -73,9 +74,7 @@ impl Reports {
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
-            if self.is_overdue(draft, id) {
-                absentees::give_up_overdue(draft, &before);
-            }
+            absentees::give_up_overdue(draft, &before, self.waited(draft, id));
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
@@ -184,18 +183,16 @@ impl Reports {
         })
     }
 
-    /// Whether the election has waited for as long as an operator has set.
-    fn is_overdue(&self, draft: &Draft, id: PartitionId) -> bool {
-        let has_lasted = |wait| self.current(draft.image(), id).any(|it| draft.now() - it.since >= wait);
-        draft.image().settings().gone_after.is_some_and(has_lasted)
+    /// For how long this controller has been holding the election.
+    fn waited(&self, draft: &Draft, id: PartitionId) -> Duration {
+        self.current(draft.image(), id).map(|it| draft.now() - it.since).max().unwrap_or_default()
     }
 
     /// Whether the election may do without the broker's log.
     fn is_excused(&self, draft: &Draft, id: PartitionId, broker: BrokerId) -> bool {
-        let image = draft.image();
-        let is_missing =
-            || self.of(image, id, broker).is_none() || image.duty(broker).is_some_and(Duty::is_absent);
-        image.is_gone(broker) || self.is_overdue(draft, id) && is_missing()
+        draft.image().is_gone(broker)
+            || self.of(draft.image(), id, broker).is_none()
+                && absentees::excuses_silence(draft, self.waited(draft, id))
     }
 
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
@@ -216,8 +213,14 @@ impl Reports {
         }
         let is_shunned =
             |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
+        // It has made way, and could not send the others what they lack. As a leader it would only hide the wait.
+        let is_of_no_use = |broker| {
+            draft.image().duty(broker) == Some(Duty::Demoted(Work::Reads))
+                && partition.replica(broker).is_some_and(|it| it.standing == Standing::Trusted)
+                && !draft.image().is_gone(broker)
+        };
         self.furthest(draft, id, partition, |broker| !is_shunned(broker))
-            .or_else(|| self.furthest(draft, id, partition, |_| true))
+            .or_else(|| self.furthest(draft, id, partition, |broker| !is_of_no_use(broker)))
     }
 
     /// The furthest log among the live members that are `allowed`, if the reports show that it holds every

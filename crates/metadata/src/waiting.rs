@@ -48,7 +48,11 @@ impl Image {
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(|&broker| self.is_live(broker));
         let blank: Vec<_> = partition.blank().collect();
         let came_back = format!("{} came back with an empty or a different disk", list(&blank, "and"));
-        let awaited = self.awaited_by(partition);
+        let (members, dropped): (Vec<_>, _) = self
+            .awaited_by(partition)
+            .into_iter()
+            .partition(|&it| partition.in_sync().any(|member| member == it));
+        let awaited = if members.is_empty() { dropped } else { members };
         let if_this_lasts = match Vec::from_iter(self.outsiders(id).filter(|&it| self.is_live(it))).as_slice()
         {
             [] => String::new(),

@@ -145,6 +145,10 @@ impl Quorum {
         self.member().is_some_and(|member| member.consensus.counts_by_itself())
     }
 
+    pub fn may_have_forgotten(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.may_have_forgotten())
+    }
+
     /// Whether we have handed over, but should stay until the quorum is able to take us back.
     pub fn awaits_anchors(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.awaits_anchors(self.now, &member.state))

@@ -37,7 +37,7 @@ mod world;
 
 pub use clients::{
     Bookmark, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
-    Subscriber, TopicPartition, Trouble,
+    Subscriber, TopicPartition, Trouble, Way,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};

@@ -6,7 +6,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Duty, Standing};
 use shoal_sim::{
     Bookmark, Drive, Floating, Group, HANG, HookFault, JobKind, Protocol, Setup, Sim, TopicPartition,
-    Trouble, ms, script, script_from_nothing, secs,
+    Trouble, Way, ms, script, script_from_nothing, secs,
 };
 use shoal_storage::Limits;
 
@@ -298,37 +298,42 @@ fn a_leader_that_gets_no_metadata_and_reaches_no_follower_still_resigns() {
 /// A alone has the last records, and cannot read them for the others, who stay suspect for as long as it leads.
 #[test]
 fn a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log() {
-    // The second report that could elect another may be prompt, or come after the wait for a third has ended.
-    for delay in [Duration::ZERO, ms(1500)] {
-        script(Setup::of(8), async move |sim| {
-            await_voters(sim, 5).await;
-            let replicas = sim.all_but(&sim.voters());
-            let (leader, followers) = (replicas[0], &replicas[1..]);
-            let partition = sim.create_partition("t", &replicas).await;
-            let mut producer = sim.producer(&partition).await;
-            sim.settle().await;
-            producer.write().await;
-            followers.iter().for_each(|&follower| sim.pause_data(follower));
-            (producer.record_bytes, producer.request_timeout) = (2000, secs(2));
-            for _ in 0..5 {
-                producer.enqueue(10).await;
-            }
-            producer.work_for(ms(200)).await;
-            replicas.iter().for_each(|&broker| sim.crash(broker));
-            sim.delay_jobs(leader, JobKind::Reads, HANG);
-            replicas.iter().for_each(|&broker| sim.start(broker));
-            let leads_suspects = || {
-                sim.leader_of(&partition) == Some(leader)
-                    && followers.iter().all(|&it| standing(sim, &partition, it) == Some(Standing::Suspect))
-            };
-            sim.expect(secs(5), "it wins by its longer log", leads_suspects).await;
+    for way in Way::BOTH {
+        // The second report that could elect another may be prompt, or come after the wait for a third has ended.
+        for delay in [Duration::ZERO, ms(1500)] {
+            script(Setup::of(8), async move |sim| {
+                way.prepare(sim).await;
+                await_voters(sim, 5).await;
+                let replicas = sim.all_but(&sim.voters());
+                let (leader, followers) = (replicas[0], &replicas[1..]);
+                let partition = sim.create_partition("t", &replicas).await;
+                let mut producer = sim.producer(&partition).await;
+                sim.settle().await;
+                producer.write().await;
+                followers.iter().for_each(|&follower| sim.pause_data(follower));
+                (producer.record_bytes, producer.request_timeout) = (2000, secs(2));
+                for _ in 0..5 {
+                    producer.enqueue(10).await;
+                }
+                producer.work_for(ms(200)).await;
+                replicas.iter().for_each(|&broker| sim.crash(broker));
+                sim.delay_jobs(leader, JobKind::Reads, HANG);
+                replicas.iter().for_each(|&broker| sim.start(broker));
+                let leads_suspects = || {
+                    sim.leader_of(&partition) == Some(leader)
+                        && followers
+                            .iter()
+                            .all(|&it| standing(sim, &partition, it) == Some(Standing::Suspect))
+                };
+                sim.expect(secs(5), "it wins by its longer log", leads_suspects).await;
 
-            sim.expect(secs(10), "it makes way", || sim.leader_of(&partition).is_none()).await;
-            sim.pause_data(followers[1]);
-            sim.sleep(delay).await;
-            sim.resume(followers[1]);
-            sim.within(secs(5), "the others take the writes", producer.flush()).await;
-        });
+                sim.expect(secs(10), "it makes way", || sim.leader_of(&partition).is_none()).await;
+                sim.pause_data(followers[1]);
+                sim.sleep(delay).await;
+                sim.resume(followers[1]);
+                sim.within(secs(5), "the others take the writes", producer.flush()).await;
+            });
+        }
     }
 }
 

@@ -410,8 +410,7 @@ impl ControlPlane {
         let (image, controller) = (self.quorum.image(), self.status.controller);
         let (disk_full, awaits_anchors) = (self.vitals.disk_full, self.quorum.awaits_anchors());
         let address = self.addresses.own_address(now.at, image);
-        let is_vote_in_doubt =
-            !self.quorum.is_trusted() && self.status.voters.iter().any(|it| it.id == self.me.id);
+        let is_vote_in_doubt = self.quorum.may_have_forgotten();
         let world = Circumstances {
             image,
             controller,

@@ -62,6 +62,11 @@ impl Consensus {
             .is_some_and(|(past, (_, runs))| past.line.len() > 1 && runs.is_unbroken(id, &past.line))
     }
 
+    /// Whether we are a voter that has restarted, and whose machine does not vouch for its disk.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.is_voter() && self.past.line.is_empty()
+    }
+
     /// Call after every entry that is applied.
     pub fn note_entry(&mut self, state: &State) {
         if self.runs.note(state, &state.voter_ids()) && self.is_voter() {

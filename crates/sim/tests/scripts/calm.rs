@@ -74,20 +74,24 @@ fn elections_do_not_put_off_a_rebuild() {
 
 #[test]
 fn a_slower_disk_keeps_its_copies_and_so_a_blackout_can_spare_another_broker() {
-    script(quick_disks(6), async |sim| {
-        sim.configure_cluster(&[("rebuild.after.ms", "10000".into())]).await;
-        sim.slow_disk(LAST, Drive::Logs, ms(12));
-        let load = Load::placed(sim).await;
-        expect_nothing_for(sim, secs(25)).await;
+    for way in Way::BOTH {
+        script(quick_disks(6), async move |sim| {
+            way.prepare(sim).await;
+            sim.configure_cluster(&[("rebuild.after.ms", "10000".into())]).await;
+            sim.slow_disk(LAST, Drive::Logs, ms(12));
+            let load = Load::placed(sim).await;
+            expect_nothing_for(sim, secs(25)).await;
 
-        sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
-        sim.all_but(&[BrokerId(0)]).into_iter().for_each(|broker| sim.start(broker));
-        let is_led = |it| {
-            sim.state_of(it).is_some_and(|it| it.epoch.0 > 0 && it.leader.is_some_and(|id| sim.is_up(id)))
-        };
-        sim.expect(secs(15), "every partition has a new leader", || load.partitions.iter().all(is_led)).await;
-        load.stop(sim);
-    });
+            sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
+            sim.all_but(&[BrokerId(0)]).into_iter().for_each(|broker| sim.start(broker));
+            let is_led = |it| {
+                sim.state_of(it).is_some_and(|it| it.epoch.0 > 0 && it.leader.is_some_and(|id| sim.is_up(id)))
+            };
+            sim.expect(secs(15), "every partition has a new leader", || load.partitions.iter().all(is_led))
+                .await;
+            load.stop(sim);
+        });
+    }
 }
 
 #[test]

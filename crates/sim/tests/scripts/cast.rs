@@ -7,6 +7,7 @@ use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
+pub use shoal_sim::Way;
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
@@ -122,25 +123,6 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
         .with_replication_factor(2);
     let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
-}
-
-/// How restarted brokers come to go on without an absent one.
-#[derive(Clone, Copy)]
-pub enum Way {
-    Setting,
-    /// Under the defaults. An operator says that a broker is gone once a status has named it for a second.
-    Command,
-}
-
-impl Way {
-    pub const BOTH: [Self; 2] = [Self::Setting, Self::Command];
-
-    pub async fn prepare(self, sim: &Sim) {
-        match self {
-            Self::Setting => sim.go_unattended().await,
-            Self::Command => _ = sim.spawn(async |sim| sim.attend().await),
-        }
-    }
 }
 
 /// As [`apart`], once in each [`Way`].

@@ -399,24 +399,28 @@ fn a_late_request_to_return_does_not_admit_a_broker_whose_address_is_retired() {
 
 #[test]
 fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() {
-    apart_on(floating(8, Floating::Hook), async |sim| {
-        sim.isolate(&[B]);
-        sim.expect(FAILOVER, "an heir has its address", || sim.reached_at(B).is_some_and(|it| it != B)).await;
-        let heir = sim.reached_at(B).unwrap();
-        sim.heal();
-        sim.settle().await;
-        let (partition, _) = written(sim, "t", &[heir, A, B]).await;
-        sim.delay_metadata(heir, secs(300));
-        [A, B].into_iter().for_each(|broker| sim.crash(broker));
-        [A, B].into_iter().for_each(|broker| sim.start(broker));
-        let has_restarted = |it| standing(sim, &partition, it) == Standing::Suspect;
-        sim.expect(FAILOVER, "both register", || has_restarted(A) && has_restarted(B)).await;
-        sim.isolate(&[B]);
-        sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
-        sim.mend(&[B], &sim.brokers());
-        let what = "two restarted replicas elect a leader beside a useless heir";
-        sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
-    });
+    for way in Way::BOTH {
+        apart_on(floating(8, Floating::Hook), async move |sim| {
+            way.prepare(sim).await;
+            sim.isolate(&[B]);
+            sim.expect(FAILOVER, "an heir has its address", || sim.reached_at(B).is_some_and(|it| it != B))
+                .await;
+            let heir = sim.reached_at(B).unwrap();
+            sim.heal();
+            sim.settle().await;
+            let (partition, _) = written(sim, "t", &[heir, A, B]).await;
+            sim.delay_metadata(heir, secs(300));
+            [A, B].into_iter().for_each(|broker| sim.crash(broker));
+            [A, B].into_iter().for_each(|broker| sim.start(broker));
+            let has_restarted = |it| standing(sim, &partition, it) == Standing::Suspect;
+            sim.expect(FAILOVER, "both register", || has_restarted(A) && has_restarted(B)).await;
+            sim.isolate(&[B]);
+            sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
+            sim.mend(&[B], &sim.brokers());
+            let what = "two restarted replicas elect a leader beside a useless heir";
+            sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
+        });
+    }
 }
 
 /// Seed 98021578 of d6bdc8e. After a take-over every survivor needs a snapshot, and all ask the one voter.

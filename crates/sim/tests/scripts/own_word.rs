@@ -639,7 +639,7 @@ fn a_copy_that_missed_a_take_over_and_was_replaced_raises_no_alarm() {
 /// The lost voters alone knew of the epoch in which C's log ends, and the leader has deleted its records.
 #[test]
 fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_the_leader() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.isolate(&[heir]);

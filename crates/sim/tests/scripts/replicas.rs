@@ -135,7 +135,7 @@ fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
 /// Execution 7.
 #[test]
 fn a_replica_that_has_reported_takes_nothing_more_from_the_old_leader() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.pause(A);
         sim.delay_metadata(A, secs(30));
@@ -187,7 +187,7 @@ fn a_report_from_before_the_last_write_elects_nobody() {
 #[test]
 fn two_replicas_are_enough_after_a_blackout() {
     for missing in [A, B, C] {
-        apart(async move |sim| {
+        apart_going_on(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let w = producer.write().await;
             blackout(sim);

@@ -212,7 +212,7 @@ fn a_data_thread_that_only_ever_gets_a_moment_is_relieved() {
 
 #[test]
 fn a_leader_that_gets_gossip_but_no_metadata_is_replaced_even_if_all_its_followers_restart() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.delay_metadata(A, secs(60));
         for follower in [B, C] {
@@ -491,7 +491,7 @@ async fn make_way(sim: &Sim) -> TopicPartition {
 /// Seed 78017661 of eaaf552.
 #[test]
 fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let partition = make_way(sim).await;
         sim.reassign_at(B, &partition, Some(&[A, B, C])).await.unwrap();
         let is_led = || sim.leader_of(&partition).is_some_and(|leader| leader != A);
@@ -501,8 +501,26 @@ fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {
 
 /// Seed 78094306 of eaaf552, and 98009818 of d6bdc8e.
 #[test]
+fn a_new_controller_does_not_wait_for_a_demoted_leader_that_is_gone() {
+    apart(async |sim| {
+        let partition = make_way(sim).await;
+        sim.expect_throughout(FOR_GOOD, "its report is awaited", || sim.leader_of(&partition).is_none())
+            .await;
+        [B, C].into_iter().for_each(|broker| sim.pause_data(broker));
+        let controller = sim.controller().unwrap();
+        sim.ask_as_shoal(controller, &format!(r#""ask":"gone","broker":{A}"#)).await.unwrap();
+        sim.terminate(controller);
+        sim.expect(secs(1), "it hands over", || sim.controller() != Some(controller)).await;
+        [B, C].into_iter().for_each(|broker| sim.resume(broker));
+        sim.expect(secs(2), "the restarted replicas elect a leader", || sim.leader_of(&partition).is_some())
+            .await;
+    });
+}
+
+#[test]
 fn a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader() {
     apart(async |sim| {
+        sim.configure_cluster(&[("auto.gone.after.ms", "5000".to_owned())]).await;
         let partition = make_way(sim).await;
         sim.expect_throughout(ms(4500), "its report is awaited", || sim.leader_of(&partition).is_none())
             .await;
