@@ -1,6 +1,5 @@
 """Restarted brokers beside one that does not return."""
 
-import time
 
 from admitted import snapshots
 from quorums import put

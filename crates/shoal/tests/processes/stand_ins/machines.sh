@@ -31,6 +31,11 @@ crash() {
   done
 }
 
+# For brokers that are down: their machines forget what they kept in memory.
+lose_memos() {
+  rm /dev/shm/shoal"${ROOT//[^a-zA-Z0-9]/-}"*
+}
+
 status_becomes() {
   until shoal status >/dev/null; [ $? = "$1" ]; do sleep 0.1; done
 }
