@@ -13,6 +13,11 @@ pub async fn endure(sim: &Sim) {
         return;
     }
     let (dice, mut backups) = (&mut sim.dice(), Vec::new());
+    if dice.chance(0.15) {
+        sim.go_unattended().await;
+        // For every voter to have it on its disk.
+        sim.sleep(secs(2)).await;
+    }
     // Disks that go back to one moment agree with each other, and those of the last moments have nothing against them.
     let gap = dice.pick(&[ms(0), ms(100), secs(2)]);
     for broker in sim.brokers() {

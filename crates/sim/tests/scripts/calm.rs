@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 use shoal_metadata::EventKind;
-use shoal_sim::{BadLink, Drive, Setup, Sim, Weather, ms, script, secs};
+use shoal_sim::{BadLink, Drive, Setup, Sim, Way, Weather, ms, script, secs};
 use shoal_storage::Limits;
 
 use crate::slow_brokers::Load;
