@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,7 +14,8 @@ from nemesis import CUTS
 from rig import host, put_back, sh, until
 from talk import in_sync, note, now, producer_id
 
-DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "forced_past_blank", "forced_past_old", "take_over"]
+DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "two_old_disks_first",
+          "rack_does_not_return", "forced_past_blank", "forced_past_old", "take_over"]
 BEYOND = ["two_old_disks_first", "melee"]  # only if asked for, so that a seed keeps its draws
 
 
@@ -62,14 +64,28 @@ class Drills:
         assert until(60, self.cluster.controller), "the survivor did not take over"
         until(15, lambda: self.offline(heir)), self.cluster.flags.clear()
 
+    def say_gone(self, survivor: int, dead: list[int]) -> list[int]:
+        """Runs the command that the status names, and gives the brokers in it."""
+        named = until(30, lambda: re.search(r"`shoal (gone ([\d ]+))`", self.ask(survivor, "status")))
+        assert named, "status names no command"
+        gone = [int(broker) for broker in named[2].split()]
+        assert set(gone) <= set(dead), f"status names {gone}, but {dead} are dead"
+        assert "goes on without" in self.ask(survivor, f"{named[1]} --yes"), "the command failed"
+        return gone
+
+    def racks_for_forcing(self) -> list[list[int]]:
+        """The first has the most brokers without a vote, whose partitions still wait once its voters are gone."""
+        assert (voters := until(10, lambda: self.operator.status(1)["voters"])), "status names no voters"
+        return sorted(self.racks(), key=lambda rack: -len(set(rack) - set(voters)))
+
     def force(self, survivors, dead):
-        self.start(survivors)
-        if not until(10, self.cluster.controller):  # A bare majority that has restarted waits for the rest.
-            voters = until(10, lambda: self.operator.status(survivors[0])["voters"]) or []
-            self.restart_to_take_over(min(survivors, key=lambda broker: broker not in voters))
+        self.start(survivors), time.sleep(10)
+        gone = self.say_gone(survivors[0], dead)
         offline = lambda: self.offline(survivors[0])
         until(20, offline), time.sleep(6)
-        yield not (waiting := offline()) and "no partition waited for an override"
+        if not (waiting := offline()):
+            yield gone != dead and "no partition waited for an override"
+            return
         self.ask(survivors[0], "force-leader", "no\n"), time.sleep(1)
         yield waiting and offline() == 0 and "leaders were forced although nobody said yes"
         self.ask(survivors[0], "force-leader --yes")
@@ -185,9 +201,23 @@ class Drills:
     def two_old_disks_first(self):
         return self.two_old_disks(late=12)
 
+    def rack_does_not_return(self) -> Iterator[str | bool]:
+        """After a blackout one rack stays down. The others wait until they are told, and it rejoins without an alarm."""
+        dead, *others = self.racks()
+        survivors = sum(others, [])
+        with self.operator.busy:
+            self.blackout_in_sync()
+            self.start(survivors), time.sleep(12)
+            yield bool(until(1, self.cluster.controller)) and "restarted voters outvoted the absent"
+            if self.say_gone(survivors[0], dead) != dead and until(10, lambda: self.operator.status(survivors[0])["awaited"]):
+                time.sleep(3), self.say_gone(survivors[0], dead)
+            yield not until(15, lambda: self.offline(survivors[0]) == 0) and "partitions have no leader after the command"
+            time.sleep(4), self.start(dead)
+            yield not until(90, self.operator.well) and "it is not healthy once the rack has returned"
+
     def forced_past_blank(self):
         """After a blackout one rack stays dead, and another has lost its logs. The third has everything."""
-        dead, blank, good = self.racks()
+        dead, blank, good = self.racks_for_forcing()
         with self.operator.busy:
             self.blackout_in_sync()
             for broker in blank:
@@ -196,7 +226,7 @@ class Drills:
 
     def forced_past_old(self):
         """One rack stays dead, and another has logs from a backup. The third had stopped just before, and has everything."""
-        dead, old, good = self.racks()
+        dead, old, good = self.racks_for_forcing()
         with self.operator.busy:
             copies = self.back_up(old, "logs")
             with self.clients_held():

@@ -51,7 +51,7 @@ pub struct Part {
     pub is_candidate: bool,
     pub voted: bool,
     pub voted_trusted: bool,
-    /// It has answered, and its disk has lost nothing since. No rule may read this.
+    /// It has voted for it or stored an entry of its term, and its disk has lost nothing since. No rule may read this.
     pub remembers: bool,
     pub acked: u8,
     pub acked_trusted: u8,

@@ -166,7 +166,7 @@ impl Voters {
             me.log = reign.log.prefix(end);
         }
         let part = &mut me.parts[campaign];
-        part.remembers = true;
+        part.remembers |= reign.log[end as usize - 1].term == reign.term;
         part.matched = part.matched.max(end);
         part.acked = part.acked.max(end);
         if counts_in_full || !self.keeps(Rule::SuspectAcksCountLess) {
