@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from admitted import snapshots
-from quorums import ONE, cli_at, put, voters
+from quorums import ONE, cli_at, place, put, voters
 from rig import FAULT, case, host, hundred_records, lost, until
 
 
@@ -54,7 +54,7 @@ def four_snapshots_wait_for_the_fifth(cluster):
     """Four voters of five come back from snapshots that lack a topic, and the fifth starts 12 s later."""
 
     def decide():
-        cluster.create("later")
+        place(cluster, "later", [5, 1, 2])
         return put(cluster, "later", ONE)
 
     snapshots(cluster, [1, 2, 3, 4], decide)
