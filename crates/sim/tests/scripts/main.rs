@@ -4,6 +4,7 @@
 //! throughout, and at the end the cluster is healed and everything is read again.
 
 mod absentees;
+mod ages;
 mod answers;
 mod blank_disks;
 mod bounds;
