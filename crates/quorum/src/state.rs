@@ -35,8 +35,8 @@ pub enum Anchors {
     None,
     /// A quorum must include two of them, or one if they are fewer than a majority.
     Required(Vec<BrokerId>),
-    /// In return, a majority that has them all is a quorum though some of it has restarted. If they are fewer
-    /// than a majority, they must not have restarted themselves.
+    /// In return, a majority that has them all is a quorum though some of it has restarted. Only one of them
+    /// may have, and none if they are fewer than a majority.
     Sufficient(Vec<BrokerId>),
 }
 

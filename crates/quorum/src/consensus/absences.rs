@@ -102,7 +102,7 @@ impl Consensus {
             return Vec::new();
         }
         let (votes, missing) = self.attendance(now);
-        let elects = |gone| self.electorate(gone).can_elect(&votes);
+        let elects = |gone| self.can_elect(gone, &votes);
         let theirs = votes.iter().filter_map(|it| self.peers.get(&it.from)).flat_map(|it| it.missed.clone());
         let seen = self.missed(now).into_iter().chain(theirs).map(|(it, _)| it);
         let seen = Vec::from_iter(seen.filter(|it| missing.contains(&it.of)));
@@ -113,8 +113,7 @@ impl Consensus {
     /// Why this voter sees no election succeed. `None` if enough voters answer.
     pub fn obstacle(&self, now: Moment) -> Option<String> {
         let ((votes, missing), gone) = (self.attendance(now), self.gone());
-        let electorate = self.electorate(&gone);
-        if electorate.can_elect(&votes) {
+        if self.can_elect(&gone, &votes) {
             return None;
         }
         let those = |are: fn(&Vote) -> bool| listed(votes.iter().filter(|it| are(it)).map(|it| it.from));
@@ -128,10 +127,10 @@ impl Consensus {
                 those(|it| it.is_emptied),
             ));
         }
-        let can_go_on = self.electorate(&missing).can_elect(&votes);
+        let can_go_on = self.can_elect(&missing, &votes);
         let why = if votes.len() < majority_of(self.voters.len()) {
             format!("only {} of {} voters answer", votes.len(), self.voters.len())
-        } else if (Electorate { anchors: &Anchors::None, ..electorate }).can_elect(&votes) {
+        } else if (Electorate { anchors: &Anchors::None, ..self.electorate(&gone) }).can_elect(&votes) {
             format!(
                 "the quorum has rested on voters {} since the others went down",
                 listed(self.anchors.ids())

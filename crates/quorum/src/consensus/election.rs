@@ -370,7 +370,7 @@ impl Consensus {
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
         let gone = self.gone();
         let suffice = |gone, counts: &dyn Fn(&Vote) -> bool| {
-            self.electorate(gone).can_elect(&Vec::from_iter(votes.iter().copied().filter(counts)))
+            self.can_elect(gone, &Vec::from_iter(votes.iter().copied().filter(counts)))
         };
         let needs_suspects = !suffice(&[], &|vote| vote.trusted);
         let has_votes = !needs_suspects

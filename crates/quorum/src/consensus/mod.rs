@@ -181,6 +181,11 @@ impl Consensus {
         }
     }
 
+    fn can_elect(&self, gone: &[BrokerId], votes: &[Vote]) -> bool {
+        self.electorate(gone).can_elect(votes)
+            && !(votes.iter().any(|vote| vote.is_emptied) && self.may_have_left_one_alone())
+    }
+
     fn electorate<'a>(&'a self, gone: &'a [BrokerId]) -> Electorate<'a> {
         Electorate { voters: &self.voters, anchors: &self.anchors, gone }
     }

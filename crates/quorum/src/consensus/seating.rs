@@ -16,7 +16,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
 use super::{Consensus, HEARTBEAT, LATELY};
 use crate::listed;
 use crate::message::Body;
-use crate::state::{Anchors, Change, Seat, State};
+use crate::state::{Anchors, Change, Seat, State, unpack};
 
 #[derive(Default)]
 pub struct Seating {
@@ -130,6 +130,14 @@ impl Consensus {
         self.peers
             .values()
             .any(|it| now - it.met < LATELY && !state.image.is_current(it.sender.id, it.sender.incarnation))
+    }
+
+    /// Whether our log ends with the removal of one of two voters. If that has committed, the other has gone on without us.
+    pub(super) fn may_have_left_one_alone(&self) -> bool {
+        let unapplied =
+            (self.committed + 1..=self.log().end().index).filter_map(|index| self.log().entry(index));
+        let mut changes = unapplied.filter_map(|entry| unpack(&entry.data).ok());
+        self.voters.len() == 2 && changes.any(|it| matches!(it, Change::Voters(seats) if seats.len() == 1))
     }
 
     /// There are four or six voters only between the two steps of a change.

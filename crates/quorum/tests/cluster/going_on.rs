@@ -209,6 +209,35 @@ fn a_decision_survives_whatever_becomes_of_all_other_disks() {
     }
 }
 
+/// One of two voters stores its own removal, and dies before it learns that this has committed.
+#[test]
+fn a_voter_that_may_have_left_does_not_lead_the_empty_disk_of_the_one_that_stayed() {
+    let mut world = World::new(1, 3, 2);
+    (0..2).for_each(|n| world.start(n));
+    world.settle();
+    let staying = world.leader().unwrap();
+    let leaving = 1 - staying;
+    world.with(staying, |process, _| process.quorum.want_voters(vec![id(staying)]));
+    while world.quorum(staying).voters().len() == 2 {
+        world.run(ms(1) / 10);
+    }
+    world.cut_power(leaving);
+    world.start(2);
+    world.settle();
+    world.move_voters(&[staying, 2]);
+    let decision = world.commit(vec![]);
+    world.settle();
+
+    blackout_without(&mut world, &[staying, 2]);
+    assert_eq!(world.quorum(leaving).voters().len(), 2);
+    world.restart_with(staying, MemoryDisk::new());
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None, "the former voters have elected");
+    world.start(2);
+    world.settle();
+    assert!(world.has_applied(leaving, decision));
+}
+
 impl World {
     /// They must elect nobody, and say why.
     #[track_caller]
