@@ -37,7 +37,11 @@ const ANCHORS_RESTART: Voters =
 const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
-    three_voters_survive_two_rollbacks: Voters { has_musters: true, ..THREE };
+    three_voters_survive_a_rollback_among_rival_candidates: Voters { rollbacks: 1, ..THREE };
+    three_voters_survive_two_rollbacks_among_rival_candidates: Voters { entries: 1, has_musters: true, ..THREE };
+    three_voters_survive_two_rollbacks_with_two_entries: Voters { campaigns: 1, has_musters: true, ..THREE };
+    #[ignore = "takes up to a quarter of an hour"]
+    three_voters_survive_two_rollbacks_with_rivals_and_two_entries: Voters { has_musters: true, ..THREE };
     five_voters_survive_two_rollbacks: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
     three_voters_survive_as_many_rollbacks: Voters { voters: 3, rollbacks: 3, ..IN_TURN };
@@ -126,7 +130,6 @@ needs! {
     two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { anchorings: 3, ..BOTH_ANCHORS };
     both_sides_of_a_cut_would_go_on_without_the_other: AMajorityRemains, Voters { gone: 2, rollbacks: 0, ..THREE };
     a_lingering_rival_adds_up_two_rollbacks: VotesNeedAMuster, Voters { has_musters: true, ..THREE };
-    #[ignore = "takes up to a few minutes"]
     a_lingering_leader_adds_up_two_rollbacks: AcksNeedAMuster, Voters { voters: 3, entries: 2, ..IN_TURN };
     /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean
     /// stop, and why nothing can be done for a crash while the third voter may be alive: the two others may

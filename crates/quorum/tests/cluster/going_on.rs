@@ -90,12 +90,14 @@ fn any_majority_goes_on_once_the_rest_are_gone_and_those_rejoin_by_themselves() 
 }
 
 #[test]
-fn neither_a_minority_nor_a_bare_majority_with_an_empty_disk_goes_on() {
-    for is_emptied in [false, true] {
+fn neither_a_minority_nor_a_bare_majority_with_an_empty_or_a_copied_disk_goes_on() {
+    for second in ["absent", "empty", "copied"] {
         let mut world = Site::Unattended.formed(1, 3, 3);
         blackout_without(&mut world, &[1, 2]);
-        if is_emptied {
-            world.restart_with(1, MemoryDisk::new());
+        match second {
+            "empty" => world.restart_with(1, MemoryDisk::new()),
+            "copied" => world.restart_with(1, world.machines[1].disk.copy_files()),
+            _ => {}
         }
         world.run(ms(30_000));
         assert_eq!(world.leader(), None);

@@ -1,4 +1,4 @@
-//! A leader or a candidate that has been left behind, to which three voters answer in turn, each from an old disk.
+//! A leader or a candidate that has been left behind, to which the other voters answer in turn, each from an old disk.
 //! Each is trusted again before the next forgets, so no two disks are ever forgetful at once.
 
 use shoal_disk::MemoryDisk;
@@ -20,6 +20,11 @@ fn step_aside(world: &mut World, voters: &[usize]) {
 
 /// The voter goes back to its old disk, answers only `lingerer` for a moment, and then recovers among the rest.
 fn forget_and_answer(world: &mut World, voter: usize, copy: &MemoryDisk, lingerer: usize) {
+    answer_from_an_old_disk(world, voter, copy, lingerer);
+    world.until(ms(3000), |world| world.quorum(voter).is_trusted());
+}
+
+fn answer_from_an_old_disk(world: &mut World, voter: usize, copy: &MemoryDisk, lingerer: usize) {
     world.isolate(&[voter]);
     world.run(ms(10));
     world.restart_with(voter, copy.copy());
@@ -31,7 +36,6 @@ fn forget_and_answer(world: &mut World, voter: usize, copy: &MemoryDisk, lingere
     world.run(ms(250));
     world.cuts.clear();
     world.isolate(&[lingerer]);
-    world.until(ms(3000), |world| world.quorum(voter).is_trusted());
 }
 
 /// The leader is cut off, and its successor decides something.
@@ -46,10 +50,11 @@ fn depose(world: &mut World, [old, a, b, c, new]: [usize; 5]) {
 
 #[test]
 fn a_deposed_leader_commits_nothing_on_answers_that_were_forgotten_in_turn() {
-    let (mut world, roles @ [old, a, b, c, _], copies) = five_voters();
+    let (mut world, roles @ [old, a, b, c, new], copies) = five_voters();
     depose(&mut world, roles);
     let stale = world.decide(old, vec![]);
     [a, b, c].into_iter().for_each(|n| forget_and_answer(&mut world, n, &copies[n], old));
+    answer_from_an_old_disk(&mut world, new, &copies[new], old);
     assert!(world.quorum(old).leading().is_some() && !world.has_applied(old, stale));
     world.cuts.clear();
     world.settle();
@@ -57,10 +62,11 @@ fn a_deposed_leader_commits_nothing_on_answers_that_were_forgotten_in_turn() {
 
 #[test]
 fn a_deposed_leader_ends_no_read_on_answers_that_were_forgotten_in_turn() {
-    let (mut world, roles @ [old, a, b, c, _], copies) = five_voters();
+    let (mut world, roles @ [old, a, b, c, new], copies) = five_voters();
     depose(&mut world, roles);
     let read = world.quorum(old).begin_read();
     [a, b, c].into_iter().for_each(|n| forget_and_answer(&mut world, n, &copies[n], old));
+    answer_from_an_old_disk(&mut world, new, &copies[new], old);
     assert!(world.quorum(old).leading().is_some());
     assert!(!world.quorum(old).has_read(read), "it has missed a decision");
 }
@@ -82,6 +88,7 @@ fn a_candidate_does_not_win_on_votes_that_were_forgotten_in_turn() {
     let decision = world.commit(vec![]);
 
     [a, b, c].into_iter().for_each(|n| forget_and_answer(&mut world, n, &copies[n], candidate));
+    answer_from_an_old_disk(&mut world, leader, &copies[leader], candidate);
     world.run(world.machines[candidate].disk_hung_until - world.now + ms(100));
     assert_eq!(world.quorum(candidate).leading(), None, "it has won without the decision");
     world.held.clear();
