@@ -1,8 +1,8 @@
 # metadata-goes-back
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** If two or more voters are put back from snapshots of their devices, their machines have rebooted, and every broker that knows better is over 3 s late, with or without a vote, decisions are lost. The alarm comes only when such a broker returns. Restore no `metadata` folder while any voter has its own. `old_voters_wait_for_a_fifth_that_returns_much_later` is expected to fail.
+**The fix.** Voters that were put back from snapshots outvoted one that was over 3 s late. [Now every voter must agree](absent-voters.md), or be said to be gone. `old_voters_wait_for_a_fifth_that_returns_much_later` and the case `four-snapshots-wait-for-the-fifth` hold. What remains when [every voter goes back](absent-voters.md#what-no-rule-can-do) is a limit. The rest of this page is from before, and its proof assumed that no operator may be waited for.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

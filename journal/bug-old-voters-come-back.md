@@ -1,8 +1,8 @@
 # old-voters-come-back
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** If two voters of three come back empty after a reboot, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Every other broker that they know of must have missed its joining too. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
+**The fix.** Empty voters elected a former one, and began a second history. [Now they elect only beside a majority that kept its disks](absent-voters.md#empty-voters). `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` holds. The rest of this page is from before.
 
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 

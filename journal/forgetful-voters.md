@@ -1,5 +1,7 @@
 # Voters that forget
 
+The majority plus one of this page has since become [every voter](absent-voters.md).
+
 Raft assumes that a voter remembers its votes and its log. A restored disk does not, and looks sound. The rules were
 settled in [model-check.md](model-check.md); this is how they were fitted around raft-rs.
 

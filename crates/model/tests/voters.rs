@@ -40,7 +40,7 @@ holds! {
     three_voters_survive_a_rollback_among_rival_candidates: Voters { rollbacks: 1, ..THREE };
     three_voters_survive_two_rollbacks_among_rival_candidates: Voters { entries: 1, has_musters: true, ..THREE };
     three_voters_survive_two_rollbacks_with_two_entries: Voters { campaigns: 1, has_musters: true, ..THREE };
-    #[ignore = "takes up to a quarter of an hour"]
+    #[ignore = "needs over 9 GB, and has not been finished"]
     three_voters_survive_two_rollbacks_with_rivals_and_two_entries: Voters { has_musters: true, ..THREE };
     five_voters_survive_two_rollbacks: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
