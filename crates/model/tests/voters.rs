@@ -126,6 +126,7 @@ needs! {
     a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
     a_lingering_candidate_adds_up_a_late_return_and_a_rollback: VotesNeedAMuster, Voters { rollbacks: 1, has_musters: true, ..MOVED };
     what_every_disk_has_forgotten_is_lost: SomebodyRemembers, THREE;
+    two_old_memos_would_pass_for_two_crashes: FewMemosGoBack, Voters { moves: 2, entries: 1, has_musters: true, ..MOVED };
     two_old_disks_would_outvote_an_absent_one: EveryVoterMustAgree, FIVE;
     two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { anchorings: 3, ..BOTH_ANCHORS };
     both_sides_of_a_cut_would_go_on_without_the_other: AMajorityRemains, Voters { gone: 2, rollbacks: 0, ..THREE };

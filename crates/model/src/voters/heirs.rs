@@ -48,6 +48,7 @@ impl Voters {
         let parked = me.parked.take().expect("it has left a machine");
         if parked != Parked::of(me) {
             me.forget();
+            me.has_old_memo = true;
         }
         (me.term, me.vote, me.log) = (parked.term, parked.vote, parked.log);
         state.returns += 1;

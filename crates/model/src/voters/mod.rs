@@ -74,6 +74,8 @@ pub enum Rule {
     AMajorityRemains,
     /// The assumption: of those who took part in an election or stored a decision, one still remembers it.
     SomebodyRemembers,
+    /// The other assumption: no majority goes back at once together with its memos.
+    FewMemosGoBack,
 }
 
 /// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
@@ -147,7 +149,10 @@ impl Model for Voters {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let forgets = matches!(step, Step::RollBack { .. } | Step::Return { .. });
         let next = self.take(*state, step);
-        (!forgets || !self.keeps(Rule::SomebodyRemembers) || next.is_remembered()).then_some(next)
+        let old_memos = next.voters.iter().filter(|voter| voter.has_old_memo).count();
+        let is_ruled_out = self.keeps(Rule::SomebodyRemembers) && forgets && !next.is_remembered()
+            || self.keeps(Rule::FewMemosGoBack) && old_memos >= self.majority();
+        (!is_ruled_out).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

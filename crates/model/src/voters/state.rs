@@ -32,6 +32,8 @@ pub struct Voter {
     pub trusted: bool,
     /// Its run began on a disk for which a memo vouches.
     pub is_heir: bool,
+    /// Its memo went back with its disk, and it has not been trusted since. No rule may read this.
+    pub has_old_memo: bool,
     /// What it has left behind on another machine.
     pub parked: Option<Parked>,
     /// The registration of the first run that was trusted since then, with its place.

@@ -212,7 +212,7 @@ impl Voters {
             me.trusted = trusted;
             if trusted {
                 me.successor = me.parked.and(me.successor.or(registration));
-                (me.is_heir, me.registers_from) = (false, 0);
+                (me.is_heir, me.has_old_memo, me.registers_from) = (false, false, 0);
             }
         }
     }
