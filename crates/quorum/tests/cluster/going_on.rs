@@ -90,12 +90,14 @@ fn any_majority_goes_on_once_the_rest_are_gone_and_those_rejoin_by_themselves() 
 }
 
 #[test]
-fn neither_a_minority_nor_a_bare_majority_with_an_empty_disk_goes_on() {
-    for is_emptied in [false, true] {
+fn neither_a_minority_nor_a_bare_majority_with_an_empty_or_a_copied_disk_goes_on() {
+    for second in ["absent", "empty", "copied"] {
         let mut world = Site::Unattended.formed(1, 3, 3);
         blackout_without(&mut world, &[1, 2]);
-        if is_emptied {
-            world.restart_with(1, MemoryDisk::new());
+        match second {
+            "empty" => world.restart_with(1, MemoryDisk::new()),
+            "copied" => world.restart_with(1, world.machines[1].disk.copy_files()),
+            _ => {}
         }
         world.run(ms(30_000));
         assert_eq!(world.leader(), None);
@@ -207,6 +209,35 @@ fn a_decision_survives_whatever_becomes_of_all_other_disks() {
         world.settle();
         assert!(world.has_applied(0, decision));
     }
+}
+
+/// One of two voters stores its own removal, and dies before it learns that this has committed.
+#[test]
+fn a_voter_that_may_have_left_does_not_lead_the_empty_disk_of_the_one_that_stayed() {
+    let mut world = World::new(1, 3, 2);
+    (0..2).for_each(|n| world.start(n));
+    world.settle();
+    let staying = world.leader().unwrap();
+    let leaving = 1 - staying;
+    world.with(staying, |process, _| process.quorum.want_voters(vec![id(staying)]));
+    while world.quorum(staying).voters().len() == 2 {
+        world.run(ms(1) / 10);
+    }
+    world.cut_power(leaving);
+    world.start(2);
+    world.settle();
+    world.move_voters(&[staying, 2]);
+    let decision = world.commit(vec![]);
+    world.settle();
+
+    blackout_without(&mut world, &[staying, 2]);
+    assert_eq!(world.quorum(leaving).voters().len(), 2);
+    world.restart_with(staying, MemoryDisk::new());
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None, "the former voters have elected");
+    world.start(2);
+    world.settle();
+    assert!(world.has_applied(leaving, decision));
 }
 
 impl World {
