@@ -75,8 +75,9 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     for (from, request) in requests {
         if let Some(change) = judge(draft.image(), *from, request) {
             let last_disk = draft.image().broker(from.id).and_then(|it| it.registration.disk_id());
-            if let Request::Register { registration, .. } = request {
+            if let Request::Register { registration, versions, .. } = request {
                 disks::register(draft, registration);
+                draft.push(Record::VersionsReported(from.id, *versions));
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
             let (duty, cause) = match change {
@@ -134,8 +135,9 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces, is_heir } = request {
-        return (registration.id == from.id).then(|| register(image, registration, *replaces, *is_heir))?;
+    if let Request::Register { registration, replaces, versions, is_heir } = request {
+        let may_join = registration.id == from.id && versions.contains(image.version);
+        return may_join.then(|| register(image, registration, *replaces, *is_heir))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     match (request, broker.health.duty) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version, Versions};
 use smallvec::SmallVec;
 
 use crate::{
@@ -28,6 +28,7 @@ pub enum Request {
         replaces: Option<Incarnation>,
         /// The machine's memory shows that the disk of logs has lost nothing since that run.
         is_heir: bool,
+        versions: Versions,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,
@@ -254,6 +255,7 @@ pub enum Admin {
         changes: BTreeMap<String, Option<String>>,
         edits: BTreeMap<String, ListEdit>,
     },
+    RaiseVersion(Version),
     /// Go on without this broker, which is down, though it may hold what restarted brokers have forgotten.
     Gone {
         broker: BrokerId,
@@ -319,6 +321,7 @@ pub enum RefusalKind {
     NameHeld,
     ForbiddenOnTopic,
     ForbiddenOnCluster,
+    InvalidVersion,
 }
 
 /// One voter's absence, as one run of another has seen it. No later absence is equal to it.

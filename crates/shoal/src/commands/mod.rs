@@ -14,6 +14,7 @@ mod init;
 mod losses;
 mod produce;
 mod quota;
+mod raise_version;
 mod retire_address;
 mod seeds;
 mod settings;
@@ -63,6 +64,8 @@ pub enum Command {
     Drain(drain::Args),
     /// Go on without brokers that have not returned, where restarted ones wait for them
     Gone(gone::Args),
+    /// End an upgrade: turn on what the new binaries can do, and give up the way back
+    RaiseVersion(raise_version::Args),
     /// Let go of the floating address of a broker that is down
     RetireAddress(retire_address::Args),
     /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
@@ -105,6 +108,7 @@ impl Command {
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
             Self::Gone(args) => gone::run(args),
+            Self::RaiseVersion(args) => raise_version::run(args),
             Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
             Self::Losses(args) => losses::run(args),
