@@ -62,14 +62,14 @@ impl Drought {
 
     pub fn calls_for_another_leader(&self, now: Moment, has_bad_links: impl FnOnce() -> bool) -> bool {
         let is_own_disks = self.0.as_ref().is_some_and(|it| it.was_own_disk_late && !it.was_a_follower_late);
-        self.is_long(now) && (is_own_disks || has_bad_links())
+        let is_still_late = self.0.as_ref().is_some_and(|it| it.is_still_late);
+        self.is_long(now) && is_still_late && (is_own_disks || has_bad_links())
     }
 
+    /// It stays so while the copies catch up with writes that have already failed.
     pub fn is_long(&self, now: Moment) -> bool {
         self.0.as_ref().is_some_and(|it| {
-            it.is_still_late
-                && now - it.first_overdue >= LONGEST
-                && it.last_overdue - it.first_overdue >= LEAST_SPREAD
+            now - it.first_overdue >= LONGEST && it.last_overdue - it.first_overdue >= LEAST_SPREAD
         })
     }
 }
