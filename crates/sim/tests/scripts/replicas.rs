@@ -11,27 +11,36 @@ use crate::cast::*;
 /// Execution 1.
 #[test]
 fn a_disk_restored_from_a_clean_stop_is_not_elected() {
-    apart_going_on(async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        sim.terminate(B);
-        sim.expect(FAILOVER, "B stops cleanly", || !sim.is_up(B)).await;
-        let copy = sim.copy_disks(B);
-        sim.start(B);
-        sim.settle().await;
-        drop_follower(sim, &partition, C).await;
-        let w = producer.write().await;
+    for way in Way::BOTH {
+        apart(async move |sim| {
+            if let Way::Setting = way {
+                // A is back before that, and C is not.
+                sim.configure_cluster(&[("auto.gone.after.ms", "30000".to_owned())]).await;
+            }
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            sim.terminate(B);
+            sim.expect(FAILOVER, "B stops cleanly", || !sim.is_up(B)).await;
+            let copy = sim.copy_disks(B);
+            sim.start(B);
+            sim.settle().await;
+            drop_follower(sim, &partition, C).await;
+            if let Way::Command = way {
+                sim.go_on_without(C).await;
+            }
+            let w = producer.write().await;
 
-        sim.cut_power(A);
-        sim.restore(&copy, Drive::BOTH);
-        sim.start(B);
-        sim.expect(FAILOVER, "A is fenced", || !sim.image().is_live(A)).await;
-        assert_eq!(sim.log_of(B, &partition).unwrap().end, w, "B is the one live member, and lacks w");
-        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
-        assert!(waiting_for(sim, &partition).starts_with("waiting for broker 5 to return"));
+            sim.cut_power(A);
+            sim.restore(&copy, Drive::BOTH);
+            sim.start(B);
+            sim.expect(FAILOVER, "A is fenced", || !sim.image().is_live(A)).await;
+            assert_eq!(sim.log_of(B, &partition).unwrap().end, w, "B is the one live member, and lacks w");
+            sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+            assert!(waiting_for(sim, &partition).starts_with("waiting for broker 5 to return"));
 
-        sim.start(A);
-        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, w + 1);
-    });
+            sim.start(A);
+            assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, w + 1);
+        });
+    }
 }
 
 /// Execution 2. B is a voter, so its old disk has the old metadata too.
