@@ -141,6 +141,11 @@ impl Voters {
 
     fn vote(&self, state: &mut State, voter: usize, campaign: usize) {
         let counts_in_full = self.counts_in_full(state, voter, campaign);
+        let in_memory = state.voters[voter].runs.map(|mine| rank(&state.campaigns[mine as usize].log));
+        if in_memory > Some(rank(&state.campaigns[campaign].log)) {
+            // A leader forgets what it has not synced only in a crash.
+            self.miss_musters(state, voter);
+        }
         let me = &mut state.voters[voter];
         me.hear_of(state.campaigns[campaign].term);
         me.vote = Some(campaign as u8);
