@@ -94,7 +94,7 @@ fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
         world.controller.handle_request(
             world.now,
             registration.sender(),
-            Request::Register { registration, replaces, is_heir: false },
+            Request::Register { registration, replaces, versions: world.versions, is_heir: false },
         );
     }
     world.controller.handle_request(world.now, old.sender(), Request::HandOver);

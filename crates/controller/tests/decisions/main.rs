@@ -12,6 +12,7 @@ mod repair;
 mod room;
 mod scale;
 mod traffic;
+mod versions;
 mod voters;
 mod warrants;
 mod world;

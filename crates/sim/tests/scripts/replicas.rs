@@ -11,7 +11,7 @@ use crate::cast::*;
 /// Execution 1.
 #[test]
 fn a_disk_restored_from_a_clean_stop_is_not_elected() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.terminate(B);
         sim.expect(FAILOVER, "B stops cleanly", || !sim.is_up(B)).await;
