@@ -10,6 +10,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [language](language.md): Rust, narrowly over Go.
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
+- [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
 
 ## The path of a write
 
@@ -59,6 +60,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## A cluster that runs itself
 
 - [founding](founding.md): why founding a cluster is a command.
+- [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.

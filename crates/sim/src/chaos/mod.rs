@@ -8,8 +8,10 @@ mod absence;
 mod addresses;
 mod bad_start;
 pub mod calm;
+mod copied_folders;
 mod crowding;
 mod disaster;
+mod drained;
 mod late_mount;
 mod load;
 mod lone_voter;
@@ -147,6 +149,10 @@ async fn storm(sim: Sim) {
         bad_start::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.1)) {
         disaster::strand_a_copy(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        copied_folders::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        drained::strike(&sim).await;
     }
 }
 
