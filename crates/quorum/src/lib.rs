@@ -58,6 +58,7 @@ pub struct JoinList {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every output is a message")]
 pub enum Output {
     Send {
         to: SocketAddr,
