@@ -251,9 +251,9 @@ fn ending_in_an_emptied_batch() -> Cluster {
     for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
         write_keyed(&mut cluster, key, value);
     }
-    for _ in 0..60 {
-        cluster.now.unix_ms += 1000;
-        cluster.wait(1000);
+    for _ in 0..6000 {
+        cluster.now.unix_ms += 10;
+        cluster.wait(10);
     }
     cluster
 }
@@ -368,6 +368,33 @@ fn an_old_epoch_is_fenced_and_a_new_one_is_waited_for() {
     cluster.wait(200);
     assert_eq!(fetched(&cluster.receive::<FetchRequest>(early, 17).unwrap()), [(0, 0, vec![0])]);
     assert_eq!(Some(fetched(&cluster.ask(1, 17, &in_epoch(0)))), failed(ErrorCode::FencedLeaderEpoch));
+}
+
+#[test]
+fn a_follower_fences_an_old_epoch_and_an_unknown_one_is_not_waited_for_long() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0, 1);
+    let errors =
+        [ErrorCode::FencedLeaderEpoch, ErrorCode::NotLeaderOrFollower, ErrorCode::UnknownLeaderEpoch];
+    for (epoch, error) in (0..).zip(errors) {
+        let (client, mut request) = (cluster.connect(0), fetch(&[(0, 0)]).with_max_wait_ms(5000));
+        request.topics[0].partitions[0].current_leader_epoch = epoch;
+        cluster.send(client, 17, &request);
+        cluster.wait(100);
+        assert_eq!(cluster.receive::<FetchRequest>(client, 17).as_ref().map(fetched), failed(error));
+    }
+}
+
+#[test]
+fn a_leader_that_is_not_confirmed_tells_no_end_to_a_consumer_that_is_beyond_it() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 17, &fetch(&[(0, 5)]).with_max_wait_ms(0));
+    cluster.wait(1000);
+    let response = cluster.receive::<FetchRequest>(client, 17).unwrap();
+    let answer = &response.responses[0].partitions[0];
+    assert_eq!((answer.error_code, answer.high_watermark), (0, -1));
 }
 
 #[test]
