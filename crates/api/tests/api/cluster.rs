@@ -199,7 +199,7 @@ impl Cluster {
                     let Broker { api, replicas, .. } = &mut self.brokers[me];
                     api.handle_echo(number, self.image.index, Issued::default(), replicas);
                 }
-                Output::Ask(_) => {}
+                Output::Ask(_) | Output::Excuse(_) => {}
             }
         }
         work.into_iter().for_each(|output| self.carry_out(me, output));

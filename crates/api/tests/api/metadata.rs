@@ -147,6 +147,7 @@ fn any_broker_names_the_controller() {
     assert_ne!(cluster.ask(0, 0, &request).topics[0].partitions[0].error_code, 0);
     let voters = vec![VoterStatus { id: BrokerId(2), log_end: Some(9) }];
     cluster.brokers[0].api.handle_quorum(QuorumStatus {
+        absences: Vec::new(),
         controller: Some(BrokerId(2)),
         term: 3,
         committed: 9,
