@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use shoal_local::{Interrupt, Layout, LocalCluster};
 
+use crate::print;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// How many brokers to run
@@ -29,7 +31,7 @@ pub fn run(Args { brokers, racks, data_dir, listen }: Args) -> Result<()> {
     let layout = Layout { program, folder: data_dir, brokers, racks, first_address: listen };
     let mut cluster = LocalCluster::start(layout)?;
     let interrupt = Interrupt::catch()?;
-    introduce(cluster.layout());
+    introduce(cluster.layout())?;
     while !interrupt.happened() {
         // The others go on: killing a broker is a fair thing to try.
         if let Err(news) = cluster.check_alive() {
@@ -42,16 +44,20 @@ pub fn run(Args { brokers, racks, data_dir, listen }: Args) -> Result<()> {
     Ok(())
 }
 
-fn introduce(layout: &Layout) {
-    println!("{:<8}{:<8}{:<24}log", "broker", "rack", "address");
+fn introduce(layout: &Layout) -> anyhow::Result<()> {
+    print::line(format!("{:<8}{:<8}{:<24}log", "broker", "rack", "address"))?;
     for broker in 0..layout.brokers {
         let (rack, address, log) = (layout.rack(broker), layout.address(broker), layout.log(broker));
-        println!("{broker:<8}{rack:<8}{address:<24}{}", log.display());
+        print::line(format!("{broker:<8}{rack:<8}{address:<24}{}", log.display()))?;
     }
     let bootstrap = layout.bootstrap().join(",");
-    println!("\nThe cluster is up. Connect any Kafka client to {bootstrap}, or try");
-    println!("  shoal status --bootstrap {}", layout.address(0));
-    println!("  shoal bench --bootstrap {} --copies {}", layout.address(0), layout.brokers.min(3));
+    print::line(format!("\nThe cluster is up. Connect any Kafka client to {bootstrap}, or try"))?;
+    print::line(format!("  shoal status --bootstrap {}", layout.address(0)))?;
+    print::line(format!(
+        "  shoal bench --bootstrap {} --copies {}",
+        layout.address(0),
+        layout.brokers.min(3)
+    ))?;
     let dashboard = layout.http_address(0).expect("the first broker serves HTTP");
-    println!("Its dashboard is at http://{dashboard}. Ctrl-C stops it.");
+    print::line(format!("Its dashboard is at http://{dashboard}. Ctrl-C stops it."))
 }
