@@ -23,3 +23,5 @@ On disk the checksum is the upper half of a number of variable length, so older 
 **The limits.** Two batches share a checksum once in four billion. A copy that has neither the checksum nor the whole original goes by the sequence, since it would otherwise refuse every true retry. KafkaJS also [loses records in another way](bug-kafkajs-skips-records.md).
 
 **Tests.** `retries.rs` among the API's tests, and the case of this name, with a blackout and a failover. Of four acknowledged batches it found one before, and finds four now.
+
+KafkaJS itself was run once with an oversized record. It had lost two confirmed records that way, and now all 36 are stored once.
