@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender};
 use shoal_disk::Disk;
-use shoal_metadata::{Delta, Image, QuorumStatus, Record, VoterStatus};
+use shoal_metadata::{Absence, Delta, Image, QuorumStatus, Record, VoterStatus};
 
 use crate::founding::Founding;
 use crate::log::Position;
@@ -103,6 +103,7 @@ impl Quorum {
             committed: member.state.index(),
             voters: self.voters().into_iter().map(voter).collect(),
             anchors: member.state.anchors.ids().to_vec(),
+            absences: member.absences(now.at),
         }
     }
 
@@ -133,9 +134,20 @@ impl Quorum {
         }
     }
 
+    /// An operator says that the voters may go on despite these. Those that have ended are ignored.
+    pub fn excuse(&mut self, now: Now, absences: &[Absence]) {
+        if let Some(member) = self.input() {
+            member.excuse(now.at, absences);
+        }
+    }
+
     /// Whether our votes count in full, whoever counts them: our own synced log holds this run's committed registration.
     pub fn is_trusted(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.counts_by_itself())
+    }
+
+    pub fn may_have_forgotten(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.may_have_forgotten())
     }
 
     /// Whether we have handed over, but should stay until the quorum is able to take us back.

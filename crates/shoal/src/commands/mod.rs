@@ -9,6 +9,7 @@ mod demo;
 mod drain;
 mod events;
 mod force_leader;
+mod gone;
 mod group;
 mod init;
 mod losses;
@@ -64,6 +65,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
+    /// Go on without brokers that have not returned, where restarted ones wait for them
+    Gone(gone::Args),
     /// End an upgrade: turn on what the new binaries can do, and give up the way back
     RaiseVersion(raise_version::Args),
     /// Let go of the floating address of a broker that is down
@@ -108,6 +111,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::Gone(args) => gone::run(args),
             Self::RaiseVersion(args) => raise_version::run(args),
             Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),

@@ -29,7 +29,7 @@ use std::time::Duration;
 use std::{env, panic, thread};
 
 pub use cluster::Cluster;
-pub use commands::values;
+pub use commands::{Way, values};
 pub use disk::Disk;
 pub use floating::{Answer, Floating};
 pub use flood::{flood, idempotent_batch};
