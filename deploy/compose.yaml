@@ -5,7 +5,7 @@
 #   docker compose -f deploy/compose.yaml exec broker1 shoal init    # only the first time
 #   docker compose -f deploy/compose.yaml exec broker1 shoal status
 #
-# Clients on the same Compose network connect to broker1:9092,broker2:9092,broker3:9092.
+# Clients on the same Compose network connect to broker1:9092,broker2:9092,broker3:9092, and those on this machine to localhost:19092.
 name: shoal
 
 x-broker: &broker
@@ -26,9 +26,10 @@ services:
       SHOAL_ID: 1
       SHOAL_RACK: rack1
       SHOAL_LISTEN: broker1:9092
+      SHOAL_LISTENERS: outside=PLAINTEXT://0.0.0.0:9095@localhost:19092
       SHOAL_PEER_LISTEN: broker1:9093
     volumes: ["broker1:/var/lib/shoal"]
-    ports: ["127.0.0.1:9094:9094"]
+    ports: ["127.0.0.1:19092:9095", "127.0.0.1:9094:9094"]
   broker2:
     <<: *broker
     environment:
@@ -36,8 +37,10 @@ services:
       SHOAL_ID: 2
       SHOAL_RACK: rack2
       SHOAL_LISTEN: broker2:9092
+      SHOAL_LISTENERS: outside=PLAINTEXT://0.0.0.0:9095@localhost:29092
       SHOAL_PEER_LISTEN: broker2:9093
     volumes: ["broker2:/var/lib/shoal"]
+    ports: ["127.0.0.1:29092:9095"]
   broker3:
     <<: *broker
     environment:
@@ -45,8 +48,10 @@ services:
       SHOAL_ID: 3
       SHOAL_RACK: rack3
       SHOAL_LISTEN: broker3:9092
+      SHOAL_LISTENERS: outside=PLAINTEXT://0.0.0.0:9095@localhost:39092
       SHOAL_PEER_LISTEN: broker3:9093
     volumes: ["broker3:/var/lib/shoal"]
+    ports: ["127.0.0.1:39092:9095"]
 
 volumes:
   broker1:

@@ -5,7 +5,8 @@
 #   kubectl exec shoal-0 -- shoal init    # by hand and only the first time, once that pod runs; none is ready before
 #   kubectl exec shoal-0 -- shoal status
 #
-# Clients in the cluster connect to shoal:9092. Before scaling down, `shoal drain` the highest ids.
+# Clients in the cluster connect to shoal:9092, and kubernetes-outside.yaml lets others in.
+# Before scaling down, `shoal drain` the highest ids.
 apiVersion: v1
 kind: Service
 metadata:
@@ -47,6 +48,12 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: shoal }
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -63,7 +70,7 @@ spec:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: SHOAL_ID, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            # Each node is a rack. To outlive a zone, run one StatefulSet in each, with the zone's name here
+            # Each node is a rack. For more than three brokers to outlive a zone, run one StatefulSet in each, with the zone's name here
             # and a `spec.ordinals.start` of its own.
             - { name: SHOAL_RACK, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: SHOAL_LISTEN, value: "0.0.0.0:9092" }

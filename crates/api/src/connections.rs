@@ -21,7 +21,7 @@ const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 /// Of a request and its answer together. Below this, building the answer takes about a millisecond at most.
 const LARGE_ANSWER_BYTES: usize = 32 << 10;
 /// Kafka's name for the user of a client that does not authenticate.
-const ANONYMOUS: &str = "ANONYMOUS";
+pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
 
 /// Chosen by the driver, and never used twice. A later connection has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,11 +34,15 @@ pub struct Origin {
     pub encrypted: bool,
     /// The subject of the certificate that it showed, which has been checked.
     pub certificate: Option<String>,
+    /// The name of the listener by which it came. The first has none.
+    pub listener: Option<&'static str>,
+    /// Its listener demands neither a login nor a certificate, whatever the broker's others do.
+    pub may_be_anonymous: bool,
 }
 
 impl From<SocketAddr> for Origin {
     fn from(address: SocketAddr) -> Self {
-        Self { address, encrypted: false, certificate: None }
+        Self { address, encrypted: false, certificate: None, listener: None, may_be_anonymous: false }
     }
 }
 
@@ -48,6 +52,7 @@ pub(crate) struct Responder {
     pub connection: ConnectionId,
     pub header: Header,
     pub rights: Rights,
+    pub listener: Option<&'static str>,
     /// The request's [`Request::memory`].
     pub memory: usize,
     /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
@@ -147,7 +152,15 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, request);
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, rights, memory: request.memory(), echo, turn })
+        Some(Responder {
+            listener: connection.origin.listener,
+            connection: id,
+            header,
+            rights,
+            memory: request.memory(),
+            echo,
+            turn,
+        })
     }
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {

@@ -67,9 +67,12 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
             {
                 restarted.entry(from.id).or_insert(before.registration.disk_id());
             }
-            if let Request::Register { registration, versions, .. } = request {
+            if let Request::Register { registration, versions, listeners, .. } = request {
                 disks::register(draft, registration);
                 draft.push(Record::VersionsReported(from.id, *versions));
+                if !listeners.is_empty() {
+                    draft.push(Record::ListenersReported(from.id, listeners.clone()));
+                }
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
             let (duty, cause) = match change {
@@ -118,7 +121,7 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces, versions } = request {
+    if let Request::Register { registration, replaces, versions, .. } = request {
         let may_join = registration.id == from.id && versions.contains(image.version);
         return may_join.then(|| register(image, registration, *replaces))?;
     }

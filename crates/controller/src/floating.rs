@@ -95,6 +95,7 @@ impl Floating {
                 registration: claim.registration.clone(),
                 replaces: claim.replaces,
                 versions: claim.versions,
+                listeners: claim.listeners.clone(),
             },
         })
     }

@@ -104,6 +104,7 @@ impl<'a> Cluster<'a> {
         let config = Config {
             registration,
             versions: shoal_base::Versions::SUPPORTED,
+            listeners: Default::default(),
             join,
             pinned: None,
             logs_of: None,

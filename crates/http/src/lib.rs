@@ -50,6 +50,8 @@ pub struct Config {
     pub listener: TcpListener,
     pub data_dir: PathBuf,
     pub tls: Option<Tls>,
+    /// Whether the brokers' `--listen`, where the dashboard asks them, takes TLS.
+    pub brokers_take_tls: bool,
 }
 
 /// Serves until the process ends. `request_sample` must not block.
@@ -62,7 +64,13 @@ pub fn start(
     config.listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
     let serve = async move || {
-        let site = Rc::new(Site::new(Box::new(request_sample), policy, config.data_dir, config.tls));
+        let site = Rc::new(Site::new(
+            Box::new(request_sample),
+            policy,
+            config.data_dir,
+            config.tls,
+            config.brokers_take_tls,
+        ));
         let mut places = Places::default();
         loop {
             let Ok((socket, from)) = listener.accept().await else {

@@ -45,6 +45,7 @@ pub struct Site {
     sampler: Rc<Sampler>,
     data_dir: PathBuf,
     pub tls: Option<Tls>,
+    brokers_take_tls: bool,
     door: Door,
     /// One for each login, since users may see different groups.
     surveys: RefCell<HashMap<String, Weak<Survey>>>,
@@ -56,11 +57,13 @@ impl Site {
         policy: Policy,
         data_dir: PathBuf,
         tls: Option<Tls>,
+        brokers_take_tls: bool,
     ) -> Self {
         Self {
             sampler: Rc::new(Sampler::new(request_sample)),
             data_dir,
             tls,
+            brokers_take_tls,
             door: Door::new(policy),
             surveys: RefCell::default(),
         }
@@ -139,7 +142,7 @@ impl Site {
         let mut surveys = self.surveys.borrow_mut();
         surveys.retain(|_, survey| survey.strong_count() > 0);
         // A survey keeps the authorities that it began with, so new ones need a new survey.
-        let (edition, tls) = self.tls.as_ref().map(Tls::for_client).unzip();
+        let (edition, tls) = self.tls.as_ref().filter(|_| self.brokers_take_tls).map(Tls::for_client).unzip();
         let key = format!("{} {key}", edition.unwrap_or_default());
         surveys.get(&key).and_then(Weak::upgrade).or_else(|| {
             (surveys.len() < MAX_SURVEYS).then(|| {

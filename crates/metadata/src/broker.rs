@@ -1,5 +1,6 @@
 //! A broker as the metadata log knows it.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,9 @@ pub struct Endpoint {
     pub host: String,
     pub port: u16,
 }
+
+/// A broker's further client listeners, by their names.
+pub type Listeners = BTreeMap<String, Endpoint>;
 
 /// What a broker says of itself, at every start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +100,8 @@ pub struct Broker {
     /// The cluster versions that its binary supports.
     #[serde(skip)]
     pub versions: Versions,
+    #[serde(skip)]
+    pub listeners: Listeners,
     pub refusals: Refusals,
     /// The other brokers have no room for its replicas. This outlasts restarts.
     pub is_irreplaceable: bool,
@@ -112,6 +118,11 @@ impl Broker {
 
     pub fn rack(&self) -> &str {
         &self.registration.rack
+    }
+
+    /// Where the clients of a listener find it, if it has that one. The first listener has no name.
+    pub fn endpoint(&self, listener: Option<&str>) -> Option<&Endpoint> {
+        listener.map_or(Some(&self.registration.client_endpoint), |name| self.listeners.get(name))
     }
 
     pub fn is_live(&self) -> bool {

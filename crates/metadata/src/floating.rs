@@ -41,6 +41,7 @@ pub struct Claim {
     /// The epoch in which the sender has added the address, with no former holder left to wait for.
     pub added_in: Option<u64>,
     pub versions: Versions,
+    pub listeners: crate::Listeners,
 }
 
 impl Claim {

@@ -74,6 +74,8 @@ impl Image {
     pub fn supplement(&self) -> Vec<Record> {
         let mut records = vec![Record::VersionRaised(self.version)];
         records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
+        let listening = self.brokers().filter(|it| !it.listeners.is_empty());
+        records.extend(listening.map(|it| Record::ListenersReported(it.id(), it.listeners.clone())));
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
@@ -269,6 +271,7 @@ impl Image {
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
                     versions: Default::default(),
+                    listeners: Default::default(),
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -296,6 +299,7 @@ impl Image {
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(_) => {}
             Record::VersionRaised(version) => self.version = version,
+            Record::ListenersReported(id, listeners) => self.edit_broker(id, |it| it.listeners = listeners),
             Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),

@@ -32,7 +32,7 @@ pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
-pub use broker::{Broker, ClockState, Endpoint, Refusals, Registration};
+pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig, check_keys_exist_in};
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;

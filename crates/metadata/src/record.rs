@@ -85,4 +85,6 @@ pub enum Record {
     TopicBeganNarrow(TopicId),
     /// The broker was drained and removed while it had this disk. `None` once it is back with it.
     DiskDrained(BrokerId, Option<DiskId>),
+    /// Those of the broker's present run.
+    ListenersReported(BrokerId, crate::Listeners),
 }

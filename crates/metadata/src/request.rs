@@ -27,6 +27,7 @@ pub enum Request {
         registration: Registration,
         replaces: Option<Incarnation>,
         versions: Versions,
+        listeners: crate::Listeners,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,

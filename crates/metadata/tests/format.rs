@@ -115,6 +115,10 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
         Record::TopicBeganNarrow(topic),
         Record::DiskDrained(BrokerId(5), NonZero::new(40).map(shoal_base::DiskId)),
+        Record::ListenersReported(
+            broker,
+            [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
+        ),
     ]
 }
 

@@ -39,6 +39,7 @@ pub struct Config {
     pub registration: Registration,
     /// The cluster versions at which it can work.
     pub versions: Versions,
+    pub listeners: shoal_metadata::Listeners,
     pub join: Vec<SocketAddr>,
     /// The only cluster that this broker will be part of.
     pub pinned: Option<ClusterId>,

@@ -9,6 +9,10 @@ use shoal_node::storage::OtherVersion;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("the protocol of the listener at {0} needs {1}")]
+    ListenerLacks(SocketAddr, &'static str),
+    #[error("{0} is given twice; give each listener, and --peer-listen, a port of its own")]
+    SharedPort(SocketAddr),
     #[error("{address} is already in use; stop what is using it, or give {flag} another port")]
     PortTaken { flag: &'static str, address: SocketAddr },
     #[error("cannot listen on {address} ({why}); give {flag} an address of this machine that it may use")]

@@ -33,7 +33,7 @@ pub enum DataMail {
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.
-    Client(Stream, SocketAddr, Receipt),
+    Client(Stream, SocketAddr, crate::listeners::Terms, Receipt),
     /// Back from a socket thread.
     LentClients(Loan<Connection>),
     LentLinks(Loan<Channel>),

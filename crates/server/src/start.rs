@@ -23,9 +23,9 @@ use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::floating::{FloatingIp, Mover};
 use crate::folder::{self, Folder};
+use crate::listeners::{ClientListener, refuse_shared_ports};
 use crate::mail::ControlMail;
 use crate::names::JoinNames;
-use crate::net::Port;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
 
 #[derive(Debug)]
@@ -33,10 +33,9 @@ pub struct Config {
     pub id: BrokerId,
     pub rack: String,
     pub data_dir: PathBuf,
-    pub listen: Endpoint,
-    /// Where clients are told to connect, if not to `listen`.
-    pub advertise: Option<Endpoint>,
-    /// A second address for clients, at the port of `listen`. They are told this one, unless `advertise` is given.
+    /// That of `--listen` comes first, and only it has no name.
+    pub listeners: Vec<ClientListener>,
+    /// A second address for the first listener, at its port. Its clients are told this one, unless it advertises another.
     pub floating_ip: Option<FloatingIp>,
     pub peer_listen: Endpoint,
     /// Where peers are told to connect, if not to `peer_listen`.
@@ -46,7 +45,7 @@ pub struct Config {
     pub take_over: Option<u64>,
     pub secret: Option<Secret>,
     pub tls: Option<TlsFiles>,
-    /// Clients must log in with a password, unless they show a certificate.
+    /// Clients can log in with a password.
     pub sasl: bool,
     /// It may start without authentication in a cluster that has it.
     pub lets_everyone_in: bool,
@@ -62,23 +61,32 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let folder = folder::once_there_is_room(|| Folder::open(&config.data_dir, open_files))?;
     let Folder { metadata, logs } = folder.clone();
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
-    let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
-    let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
+    let floating = config.floating_ip.as_ref().and(config.listeners.first());
+    let lobbies = config.listeners.iter().chain(floating).filter(|it| it.protocol.tls).count();
+    let limits = Limits::new(open_files.clients(lobbies));
     let policy = config.policy();
     let openness = match (policy.authenticates(), config.lets_everyone_in) {
         (true, _) => Openness::Locked,
         (false, true) => Openness::Open,
         (false, false) => Openness::OpenByDefault,
     };
-    let (client_port, client_endpoint) = config.bind_for_clients()?;
+    let bound = config.listeners.iter().map(|listener| listener.bind(&config));
+    let (ports, endpoints): (Vec<_>, Vec<_>) = bound.collect::<Result<_, _>>()?;
+    let (client_address, first_terms, client_endpoint) =
+        (ports[0].0.address, ports[0].1, endpoints[0].clone());
+    let named = config.listeners.iter().zip(endpoints);
+    let listeners =
+        named.filter_map(|(listener, endpoint)| Some((listener.name?.into(), endpoint))).collect();
     let (peer_port, peer_address) = config.bind_for_peers()?;
+    refuse_shared_ports(ports.iter().map(|(port, _)| port).chain([&peer_port.tcp]))?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
 
-    let prepare = |floating| Mover::new(floating, client_port.address, peer_port.tcp.address.ip());
+    let prepare = |floating| Mover::new(floating, client_address, peer_port.tcp.address.ip());
     let (mover, floating_port) = config.floating_ip.as_ref().map(prepare).transpose()?.unzip();
     let floating_ip = floating_port.as_ref().map(|port| port.address.ip());
 
-    let client_ports = Vec::from_iter([&client_port].into_iter().chain(&floating_port).map(|it| it.address));
+    let client_ports =
+        Vec::from_iter(ports.iter().map(|(port, _)| port).chain(&floating_port).map(|it| it.address));
 
     let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
     let (id, incarnation) = (config.id, Incarnation(clock::random()));
@@ -94,11 +102,12 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let mut node = shoal_node::Config {
         registration,
         versions: Versions::SUPPORTED,
+        listeners,
         join: Vec::new(),
         pinned: config.cluster,
         logs_of: of_logs.cluster,
         take_over: config.take_over,
-        client_port: client_port.address.port(),
+        client_port: client_address.port(),
         leases_addresses: mover.as_ref().is_some_and(Mover::leases),
         policy,
         seed: clock::random(),
@@ -150,8 +159,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         // The control thread goes on meanwhile, so a voter that waits here still votes.
         let recover = || DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs);
         let result = folder::once_there_is_room(recover).and_then(|plane| {
-            DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
-                .with_floating_port(floating_port)
+            DataLoop::new(plane, data_reactor, control.clone(), logs, ports, certificates, limits)
+                .with_floating_port(floating_port.map(|port| (port, first_terms)))
                 .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                 .run()
         });
@@ -183,31 +192,8 @@ impl Config {
         }
     }
 
-    fn takes_certificates(&self) -> bool {
+    pub(crate) fn takes_certificates(&self) -> bool {
         self.tls.as_ref().is_some_and(|files| files.client_authorities.is_some())
-    }
-
-    fn bind_for_clients(&self) -> Result<(Port, Endpoint), Error> {
-        let address = names::resolve(&self.listen);
-        if self.floating_ip.is_some() && address.ip().is_unspecified() {
-            return Err(crate::floating::Error::ListensEverywhere(address).into());
-        }
-        if self.advertise.is_none() && address.ip().is_unspecified() {
-            return Err(Error::Unreachable(address, "--advertise"));
-        }
-        let port = Port::bind(address).map_err(Error::port("--listen", address))?;
-        match (self.sasl || self.takes_certificates(), &self.tls) {
-            _ if address.ip().is_loopback() => {}
-            (false, _) => tracing::warn!(
-                "clients are NOT AUTHENTICATED: whoever reaches {address} can read, write and delete everything; see --sasl"
-            ),
-            (true, None) => tracing::warn!("clients' traffic to {address} is NOT encrypted; see --tls-cert"),
-            (true, Some(_)) => {}
-        }
-        // Clients are given a name as it was written, and look it up themselves.
-        let host = self.floating_ip.as_ref().map_or_else(|| self.listen.host.clone(), |it| it.ip.to_string());
-        let as_bound = Endpoint { host, port: port.address.port() };
-        Ok((port, self.advertise.clone().unwrap_or(as_bound)))
     }
 
     fn bind_for_peers(&self) -> Result<(PeerPort, SocketAddr), Error> {

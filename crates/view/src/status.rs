@@ -99,6 +99,9 @@ pub struct BrokerStatus {
     pub irreplaceable: bool,
     /// The cluster versions that it supports.
     pub versions: Option<Versions>,
+    /// Those besides `--listen`.
+    #[serde(default)]
+    pub listeners: shoal_metadata::Listeners,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +204,7 @@ impl Status {
                 hold_down_s: broker.health.hold_down.as_secs(),
                 irreplaceable: broker.is_irreplaceable,
                 versions: Some(broker.versions),
+                listeners: broker.listeners.clone(),
             }
         });
         let brokers: Vec<_> = brokers.collect();

@@ -26,8 +26,8 @@ impl Handler for DescribeClusterRequest {
         }
         let image = call.replicas.image();
         let brokers = image.brokers().filter(|broker| broker.is_live() || self.include_fenced_brokers);
-        let brokers = brokers.map(|broker| {
-            let endpoint = &broker.registration.client_endpoint;
+        let brokers = brokers.filter_map(|broker| Some((broker, broker.endpoint(call.to.listener)?)));
+        let brokers = brokers.map(|(broker, endpoint)| {
             DescribeClusterBroker::default()
                 .with_broker_id(broker.id().0.into())
                 .with_host(endpoint.host.clone().into())
@@ -37,7 +37,7 @@ impl Handler for DescribeClusterRequest {
         });
         let mut response = DescribeClusterResponse::default()
             .with_cluster_id(image.cluster.to_string().into())
-            .with_controller_id(api.controller(image).0.into())
+            .with_controller_id(api.controller(image, call.to.listener).0.into())
             .with_brokers(brokers.collect());
         if self.include_cluster_authorized_operations {
             response.cluster_authorized_operations = call.to.rights.cluster_operations(image);

@@ -12,6 +12,7 @@ use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
 use uuid::Uuid;
 
+use super::serves;
 use crate::Api;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
@@ -27,16 +28,20 @@ impl Handler for MetadataRequest {
         }
         let (image, header) = (replicas.image(), to.header);
         // librdkafka forgets every broker that is not listed, and may then never find the cluster again.
-        if !image.is_live(api.me) && !image.brokers().any(Broker::is_live) {
+        if !image.broker(api.me).is_some_and(|me| serves(me, to.listener))
+            && !image.brokers().any(|it| serves(it, to.listener))
+        {
             return api.connections.close(to, "no broker is in service");
         }
         let mut writer = Writer::responding(header, 256);
         if header.version >= 3 {
             writer.i32(0); // throttle time
         }
-        writer.share(&api.metadata.brokers(header, image));
+        let controller = api.controller(image, to.listener);
+        let cache = api.metadata.of(to.listener);
+        writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
-            writer.i32(api.controller(image).0);
+            writer.i32(controller.0);
         }
         let (rights, tell_operations) = (&to.rights, self.include_topic_authorized_operations);
         let operations = |topic: &Topic| match tell_operations {
@@ -44,13 +49,11 @@ impl Handler for MetadataRequest {
             false => NOT_TOLD,
         };
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
-            writer.share(&api.metadata.topic(header, image, topic));
+            writer.share(&cache.topic(header, image, topic));
             end_topic(writer, operations(topic));
         };
         match asked(&self, header.version) {
-            None if rights.is_unbound() && !tell_operations => {
-                writer.share(&api.metadata.all_topics(header, image))
-            }
+            None if rights.is_unbound() && !tell_operations => writer.share(&cache.all_topics(header, image)),
             None => {
                 let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
                 writer.length(visible.len());
@@ -101,7 +104,31 @@ fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> 
 }
 
 #[derive(Default)]
-pub(crate) struct MetadataCache {
+pub(crate) struct MetadataCache(FxHashMap<Option<&'static str>, Pieces>);
+
+impl MetadataCache {
+    pub fn invalidate(&mut self, delta: &Delta) {
+        // Every partition lists which of its replicas are offline.
+        if delta.everything || !delta.brokers.is_empty() {
+            self.0.clear();
+        }
+        for pieces in self.0.values_mut() {
+            for topic in delta.topics.iter().chain(&delta.stirred_topics) {
+                pieces.topics.remove(topic);
+                pieces.all_topics.0.clear();
+            }
+        }
+    }
+
+    fn of(&mut self, listener: Option<&'static str>) -> &mut Pieces {
+        self.0.entry(listener).or_insert_with(|| Pieces { listener, ..Pieces::default() })
+    }
+}
+
+/// For the clients of one listener. As in Kafka, a broker without that listener is offline to them.
+#[derive(Default)]
+struct Pieces {
+    listener: Option<&'static str>,
     /// Filled on first use.
     live: FxHashSet<BrokerId>,
     brokers: Encodings,
@@ -126,24 +153,13 @@ impl Encodings {
     }
 }
 
-impl MetadataCache {
-    pub fn invalidate(&mut self, delta: &Delta) {
-        // Every partition lists which of its replicas are offline.
-        if delta.everything || !delta.brokers.is_empty() {
-            *self = Self::default();
-        }
-        for topic in delta.topics.iter().chain(&delta.stirred_topics) {
-            self.topics.remove(topic);
-            self.all_topics.0.clear();
-        }
-    }
-
+impl Pieces {
     /// The live brokers, and the cluster's id.
     fn brokers(&mut self, header: Header, image: &Image) -> Bytes {
         self.brokers.get(header, |writer| {
-            let live = || image.brokers().filter(|broker| broker.is_live());
+            let live = || image.brokers().filter(|broker| serves(broker, self.listener));
             writer.length(live().count());
-            live().for_each(|broker| write_broker(writer, broker));
+            live().for_each(|broker| write_broker(writer, broker, self.listener));
             if header.version >= 2 {
                 writer.string(&image.cluster.to_string());
             }
@@ -166,7 +182,7 @@ impl MetadataCache {
     /// Without its end, which may differ from one client to another.
     fn topic(&mut self, header: Header, image: &Image, topic: &Topic) -> Bytes {
         if self.live.is_empty() {
-            self.live.extend(image.brokers().filter(|broker| broker.is_live()).map(Broker::id));
+            self.live.extend(image.brokers().filter(|broker| serves(broker, self.listener)).map(Broker::id));
         }
         self.topics.entry(topic.id).or_default().get(header, |writer| {
             begin_topic(writer, None, Some(&topic.name), topic.uuid);
@@ -179,8 +195,8 @@ impl MetadataCache {
 }
 
 /// As Metadata lists a broker, and as the hints of Produce and Fetch do.
-pub(crate) fn write_broker(writer: &mut Writer, broker: &Broker) {
-    let endpoint = &broker.registration.client_endpoint;
+pub(crate) fn write_broker(writer: &mut Writer, broker: &Broker, listener: Option<&str>) {
+    let endpoint = broker.endpoint(listener).expect("only brokers with the listener are named");
     writer.i32(broker.id().0);
     writer.string(&endpoint.host);
     writer.i32(endpoint.port.into());

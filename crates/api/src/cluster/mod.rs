@@ -10,7 +10,7 @@ mod list_partition_reassignments;
 mod metadata;
 
 use shoal_base::BrokerId;
-use shoal_metadata::Image;
+use shoal_metadata::{Broker, Image};
 
 use crate::Api;
 use crate::handler::Call;
@@ -30,7 +30,15 @@ impl Api {
     }
 
     /// Where clients are told to send admin requests. Any broker can take them.
-    fn controller(&self, image: &Image) -> BrokerId {
-        self.quorum.controller.filter(|&controller| image.is_live(controller)).unwrap_or(self.me)
+    fn controller(&self, image: &Image, listener: Option<&str>) -> BrokerId {
+        self.quorum
+            .controller
+            .filter(|&id| image.broker(id).is_some_and(|it| serves(it, listener)))
+            .unwrap_or(self.me)
     }
+}
+
+/// Whether the clients of a listener can use the broker.
+pub(crate) fn serves(broker: &Broker, listener: Option<&str>) -> bool {
+    broker.is_live() && broker.endpoint(listener).is_some()
 }

@@ -28,12 +28,13 @@ pub(super) fn leading_in(replicas: &Replicas, id: PartitionId, epoch: i32) -> Re
 pub(super) struct Hints<'a> {
     /// `None` if the response's version has no hints.
     replicas: Option<&'a Replicas>,
+    listener: Option<&'a str>,
     leaders: Vec<&'a Broker>,
 }
 
 impl<'a> Hints<'a> {
-    pub fn new(replicas: &'a Replicas, understood: bool) -> Self {
-        Self { replicas: understood.then_some(replicas), leaders: Vec::new() }
+    pub fn new(replicas: &'a Replicas, listener: Option<&'a str>, understood: bool) -> Self {
+        Self { replicas: understood.then_some(replicas), listener, leaders: Vec::new() }
     }
 
     /// Ends a partition's part of the response. Clients ignore a hint whose epoch is no news to them.
@@ -65,12 +66,15 @@ impl<'a> Hints<'a> {
         }
         writer.one_tag(0, |writer| {
             writer.length(self.leaders.len());
-            self.leaders.iter().for_each(|leader| write_broker(writer, leader));
+            self.leaders.iter().for_each(|leader| write_broker(writer, leader, self.listener));
         });
     }
 
     fn leader_of(&self, id: PartitionId) -> Option<(&'a Broker, LeaderEpoch)> {
         let (leader, epoch) = self.replicas?.leader_of(id)?;
-        Some((self.replicas?.image().broker(leader)?, epoch))
+        Some((
+            self.replicas?.image().broker(leader).filter(|it| it.endpoint(self.listener).is_some())?,
+            epoch,
+        ))
     }
 }

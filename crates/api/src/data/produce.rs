@@ -10,7 +10,7 @@ use shoal_base::{Frame, Moment, Now, PartitionId, Sequence};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
-use shoal_wire::{Decoded, ErrorCode, Header, Malformed, Writer};
+use shoal_wire::{Decoded, ErrorCode, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -299,7 +299,7 @@ impl Produce {
         api.meter.at(now.unix_ms).refused += refused as u64;
         let connections = &mut api.connections;
         if self.acks != 0 {
-            let frame = self.encode(now, to.header, replicas);
+            let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
@@ -309,9 +309,14 @@ impl Produce {
         }
     }
 
-    fn encode(&self, now: Now, header: Header, replicas: &Replicas) -> Frame {
+    fn encode(
+        &self,
+        now: Now,
+        &Responder { header, listener, .. }: &Responder,
+        replicas: &Replicas,
+    ) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
-        let mut hints = Hints::new(replicas, header.version >= 10);
+        let mut hints = Hints::new(replicas, listener, header.version >= 10);
         let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
         writer.length(by_topic().count());
         for entries in by_topic() {

@@ -1,16 +1,16 @@
 //! FindCoordinator. The first use of any group creates the topic that they all live in.
 
 use shoal_groups::{TOPIC, home_of};
-use shoal_metadata::{Broker, Operation};
+use shoal_metadata::{Broker, Endpoint, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::messages::find_coordinator_response::Coordinator;
 use shoal_wire::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
+use crate::connections::Responder;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
-use crate::security::Rights;
 
 const GROUP: i8 = 0;
 const TRANSACTION: i8 = 1;
@@ -22,7 +22,7 @@ impl Handler for FindCoordinatorRequest {
         let kind = self.key_type;
         let mut answer = |key: StrBytes| {
             let found = match kind {
-                GROUP => find(replicas, &to.rights, &key),
+                GROUP => find(replicas, &to, &key),
                 _ => Err(unsupported(kind, to.header.version)),
             };
             if found.code() == ErrorCode::CoordinatorNotAvailable.code()
@@ -54,18 +54,24 @@ fn unsupported(kind: i8, version: i16) -> Failure {
     Failure::new(code, "Shoal has no transactions or share groups: set no transactional.id.")
 }
 
-fn find<'a>(replicas: &'a Replicas, rights: &Rights, group: &str) -> Result<&'a Broker, Failure> {
+fn find<'a>(
+    replicas: &'a Replicas,
+    to: &Responder,
+    group: &str,
+) -> Result<(&'a Broker, &'a Endpoint), Failure> {
     let image = replicas.image();
-    rights.on_group(image, Operation::Describe, group)?;
+    to.rights.on_group(image, Operation::Describe, group)?;
     let leader = home_of(image, group).and_then(|home| image.broker(replicas.leader_of(home)?.0));
-    Ok(leader.filter(|leader| leader.is_live()).ok_or(ErrorCode::CoordinatorNotAvailable)?)
+    Ok(leader
+        .filter(|leader| leader.is_live())
+        .and_then(|it| Some((it, it.endpoint(to.listener)?)))
+        .ok_or(ErrorCode::CoordinatorNotAvailable)?)
 }
 
-fn describe(found: Result<&Broker, Failure>) -> Coordinator {
+fn describe(found: Result<(&Broker, &Endpoint), Failure>) -> Coordinator {
     let coordinator =
         Coordinator::default().with_error_code(found.code()).with_error_message(found.message());
-    let Ok(broker) = found else { return coordinator.with_node_id(NOBODY).with_port(-1) };
-    let endpoint = &broker.registration.client_endpoint;
+    let Ok((broker, endpoint)) = found else { return coordinator.with_node_id(NOBODY).with_port(-1) };
     coordinator
         .with_node_id(broker.id().0.into())
         .with_host(endpoint.host.clone().into())

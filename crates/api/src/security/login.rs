@@ -109,12 +109,14 @@ impl Logins {
         if !self.policy.authenticates() {
             return Some(Rights::UNBOUND);
         }
-        let certified =
-            origin.certificate.as_ref().map(|name| Rights::new(&self.policy, name, origin.address.ip()));
-        if certified.is_none() {
+        let name = origin
+            .certificate
+            .as_deref()
+            .or(origin.may_be_anonymous.then_some(crate::connections::ANONYMOUS));
+        if name.is_none() {
             self.login_of(now, connection, origin);
         }
-        certified
+        name.map(|name| Rights::new(&self.policy, name, origin.address.ip()))
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {

@@ -10,7 +10,7 @@ use crate::cluster::{Client, Cluster};
 pub const ADMIN_PASSWORD: &str = "first of all";
 
 pub fn origin(host: u8, encrypted: bool) -> Origin {
-    Origin { address: ([10, 0, 0, host], 1).into(), encrypted, certificate: None }
+    Origin { encrypted, ..std::net::SocketAddr::from(([10, 0, 0, host], 1)).into() }
 }
 
 pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str) -> Box<Acl> {

@@ -88,7 +88,12 @@ fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
         world.controller.handle_request(
             world.now,
             registration.sender(),
-            Request::Register { registration, replaces, versions: world.versions },
+            Request::Register {
+                registration,
+                replaces,
+                versions: world.versions,
+                listeners: Default::default(),
+            },
         );
     }
     world.controller.handle_request(world.now, old.sender(), Request::HandOver);

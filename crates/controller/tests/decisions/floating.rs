@@ -34,7 +34,13 @@ impl World {
 
     fn claim(&mut self, run: &Registration, added_in: Option<u64>) {
         let replaces = self.image.broker(run.id).map(|broker| broker.incarnation());
-        let claim = Claim { registration: run.clone(), replaces, added_in, versions: self.versions };
+        let claim = Claim {
+            registration: run.clone(),
+            replaces,
+            added_in,
+            versions: self.versions,
+            listeners: Default::default(),
+        };
         self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
         self.commit();
     }
@@ -170,6 +176,7 @@ fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_addres
         replaces: Some(Incarnation(1)),
         added_in: Some(epoch),
         versions: world.versions,
+        listeners: Default::default(),
     };
     world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));
     world.send(heir.0, Request::ReleaseIps(vec![(ip(0), epoch)]));

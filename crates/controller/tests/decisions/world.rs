@@ -240,7 +240,12 @@ impl World {
         self.controller.handle_request(
             self.now,
             registration.sender(),
-            Request::Register { registration, replaces, versions: self.versions },
+            Request::Register {
+                registration,
+                replaces,
+                versions: self.versions,
+                listeners: Default::default(),
+            },
         );
     }
 

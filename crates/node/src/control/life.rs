@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Version, Versions, earliest};
-use shoal_metadata::{Claim, Duty, Image, LogDisk, Registration, Request};
+use shoal_metadata::{Claim, Duty, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
 
@@ -38,6 +38,7 @@ pub enum Step {
 pub struct Life {
     me: Registration,
     versions: Versions,
+    listeners: Listeners,
     frames_told: Option<u64>,
     registered: bool,
     /// When we last saw our entry.
@@ -59,10 +60,11 @@ struct Twin {
 }
 
 impl Life {
-    pub fn new(me: Registration, versions: Versions) -> Self {
+    pub fn new(me: Registration, versions: Versions, listeners: Listeners) -> Self {
         Self {
             me,
             versions,
+            listeners,
             frames_told: None,
             registered: false,
             was_draining: false,
@@ -200,17 +202,17 @@ impl Life {
 
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
-        let (registration, versions) = (self.me.clone(), self.versions);
+        let (registration, versions, listeners) = (self.me.clone(), self.versions, self.listeners.clone());
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
             _ if self.me.floating_ip.is_none() => {
-                return Some(Request::Register { registration, replaces, versions });
+                return Some(Request::Register { registration, replaces, versions, listeners });
             }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
             OwnAddress::AddedIn(epoch) => Some(epoch),
         };
-        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in, versions })))
+        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in, versions, listeners })))
     }
 
     fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -245,7 +247,8 @@ mod tests {
                 disk: None,
                 floating_ip: None,
             };
-            let (mut life, mut image) = (Life::new(me.clone(), Versions::SUPPORTED), Image::default());
+            let (mut life, mut image) =
+                (Life::new(me.clone(), Versions::SUPPORTED, Listeners::new()), Image::default());
             let mut step_after = |record| {
                 image.apply(record, &mut Delta::default());
                 let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();

@@ -122,7 +122,7 @@ impl ControlPlane {
             office: None,
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
-            life: Life::new(registration, config.versions),
+            life: Life::new(registration, config.versions, config.listeners.clone()),
             refusals: refusals::RefusalReports::default(),
             vitals: Vitals::default(),
             hang_ups: HangUps::default(),

@@ -19,19 +19,18 @@ use super::parse_pool::ParsePool;
 use crate::clock::{self, Stopwatch};
 use crate::complaint::Complaint;
 use crate::events::Source;
+use crate::listeners::Terms;
 use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
 
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub clients: ClientLimits,
-    /// A client without a certificate is a stranger until it is welcomed.
-    pub sasl: bool,
 }
 
 impl Limits {
     pub fn new(connections: usize) -> Self {
         let parsers = ParsePool::threads();
-        Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() }, sasl: false }
+        Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() } }
     }
 }
 
@@ -82,11 +81,12 @@ impl Clients {
         registry: &Registry,
         mut stream: Stream,
         from: SocketAddr,
+        terms: Terms,
     ) -> Vec<DataInput> {
         let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
         let tenant = match &certificate {
             Some(subject) => Tenant::User(subject.clone()),
-            None if self.limits.sasl => Tenant::Strangers,
+            None if terms.demands_identity => Tenant::Strangers,
             None => Tenant::Address(from.ip()),
         };
         let mut news = Vec::new();
@@ -102,7 +102,13 @@ impl Clients {
         self.last_id += 1;
         let (id, token) = (ConnectionId(self.last_id), Source::Client.token(self.last_id));
         if stream.tune().and_then(|()| stream.register(registry, token)).is_ok() {
-            let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
+            let origin = Origin {
+                address: from,
+                encrypted: stream.tls().is_some(),
+                certificate,
+                listener: terms.listener,
+                may_be_anonymous: !terms.demands_identity,
+            };
             self.scheduler.open(now, id, tenant, Client::new(now, stream, from));
             news.push(DataInput::ClientConnected(id, origin));
         }

@@ -30,6 +30,7 @@ use self::socket_threads::SocketThreads;
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::events::{Mailbox, Reactor, Source};
+use crate::listeners::Terms;
 use crate::lobby::Lobby;
 use crate::mail::{ControlMail, DataMail};
 use crate::net::{Lend, Lendable, Listener, Loan, Port, Scratch};
@@ -44,12 +45,12 @@ pub struct DataLoop {
     parsers: ParsePool,
     disk: DiskLanes,
     passwords: Workers,
-    /// The client port is one of these two: it refuses connections until the broker can answer them.
-    port: Option<Port>,
-    listeners: Vec<Listener>,
+    /// Each client port is in one of these two: it refuses connections until the broker can answer them.
+    ports: Vec<(Port, Terms)>,
+    listeners: Vec<(Listener, Terms)>,
     /// It is opened by whoever adds the floating address, which comes before the broker registers.
-    floating_port: Option<Port>,
-    /// With these, each port goes to a lobby instead.
+    floating_port: Option<(Port, Terms)>,
+    /// A port with TLS goes to a lobby instead.
     certificates: Option<Certificates>,
     /// It checks nobody, and so must not begin to serve a cluster that has users or ACLs.
     needs_open_cluster: bool,
@@ -68,7 +69,7 @@ impl DataLoop {
         reactor: Reactor<DataMail>,
         control: Mailbox<ControlMail>,
         disk: Arc<dyn Disk>,
-        port: Port,
+        ports: Vec<(Port, Terms)>,
         certificates: Option<Certificates>,
         limits: Limits,
     ) -> Self {
@@ -80,7 +81,7 @@ impl DataLoop {
             socket_threads: SocketThreads::new(reactor.mailbox()),
             reactor,
             control,
-            port: Some(port),
+            ports,
             listeners: Vec::new(),
             floating_port: None,
             certificates,
@@ -94,7 +95,7 @@ impl DataLoop {
         }
     }
 
-    pub fn with_floating_port(self, floating_port: Option<Port>) -> Self {
+    pub fn with_floating_port(self, floating_port: Option<(Port, Terms)>) -> Self {
         Self { floating_port, ..self }
     }
 
@@ -127,7 +128,7 @@ impl DataLoop {
                 self.wind_down(until);
                 return Ok(());
             }
-            let accepting = self.listeners.iter().filter_map(Listener::deadline).min();
+            let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
             let unread = earliest([self.links.deadline(), self.clients.scheduler.deadline()]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none_or(|due| due > now.at) {
@@ -160,7 +161,7 @@ impl DataLoop {
             match source {
                 Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
                 Source::Channel => self.links.note(id, event),
-                Source::Listener => self.listeners.iter_mut().for_each(Listener::note),
+                Source::Listener => self.listeners.iter_mut().for_each(|(listener, _)| listener.note()),
                 _ => {}
             }
         }
@@ -174,8 +175,14 @@ impl DataLoop {
                 Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
             },
-            DataMail::Client(stream, from, _receipt) => {
-                inputs.extend(self.clients.admit(clock::moment(), self.reactor.registry(), stream, from));
+            DataMail::Client(stream, from, terms, _receipt) => {
+                inputs.extend(self.clients.admit(
+                    clock::moment(),
+                    self.reactor.registry(),
+                    stream,
+                    from,
+                    terms,
+                ));
             }
             DataMail::LentClients(loan) => self.clients.take_back(clock::moment(), loan),
             DataMail::LentLinks(loan) => self.links.take_back(loan),
@@ -225,8 +232,11 @@ impl DataLoop {
         while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
             self.parsers.run(job);
         }
-        for (stream, from) in self.listeners.iter_mut().flat_map(|listener| listener.accept(now.at)) {
-            for news in self.clients.admit(now.at, self.reactor.registry(), stream, from) {
+        let accept = |&mut (ref mut listener, terms): &mut (Listener, Terms)| {
+            listener.accept(now.at).into_iter().map(move |it| (it, terms))
+        };
+        for ((stream, from), terms) in self.listeners.iter_mut().flat_map(accept) {
+            for news in self.clients.admit(now.at, self.reactor.registry(), stream, from, terms) {
                 self.plane.handle(now, news);
             }
         }
@@ -267,24 +277,26 @@ impl DataLoop {
     }
 
     fn listen(&mut self) -> Result<(), Error> {
-        if let Some(port) = self.floating_port.take_if(|port| port.is_open()) {
-            self.listen_on(port, "--floating-ip")?;
+        if let Some((port, terms)) = self.floating_port.take_if(|(port, _)| port.is_open()) {
+            self.listen_on(port, terms, "--floating-ip")?;
         }
-        self.port.take().map_or(Ok(()), |port| self.listen_on(port, "--listen"))
+        std::mem::take(&mut self.ports)
+            .into_iter()
+            .try_for_each(|(port, terms)| self.listen_on(port, terms, terms.flag()))
     }
 
-    fn listen_on(&mut self, port: Port, flag: &'static str) -> Result<(), Error> {
+    fn listen_on(&mut self, port: Port, terms: Terms, flag: &'static str) -> Result<(), Error> {
         let address = port.address;
         let trouble = Error::port(flag, address);
-        if let Some(certificates) = self.certificates.clone() {
+        if let Some(certificates) = self.certificates.clone().filter(|_| terms.tls) {
             let (lobby, inside) =
                 (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
             let run = move || {
-                lobby.run(|stream, from, receipt| inside.send(DataMail::Client(stream, from, receipt)))
+                lobby.run(|stream, from, receipt| inside.send(DataMail::Client(stream, from, terms, receipt)))
             };
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {
-            self.listeners.push(port.listen(self.reactor.registry()).map_err(trouble)?);
+            self.listeners.push((port.listen(self.reactor.registry()).map_err(trouble)?, terms));
         }
         tracing::info!("listening for clients on {address}");
         Ok(())

@@ -49,13 +49,14 @@ impl Plane for Vec<DataInput> {
 }
 
 fn limits(clients: ClientLimits) -> Limits {
-    Limits { clients, sasl: false }
+    Limits { clients }
 }
 
 struct Broker {
     address: SocketAddr,
     reactor: Reactor<()>,
     listener: Listener,
+    terms: crate::listeners::Terms,
     clients: Clients,
     scratch: Scratch,
     seen: Vec<Seen>,
@@ -76,6 +77,7 @@ impl Broker {
             address,
             reactor,
             listener,
+            terms: Default::default(),
             clients: Clients::new(limits),
             scratch: Scratch::default(),
             seen: vec![],
@@ -107,7 +109,7 @@ impl Broker {
             self.clients.handle_parsed(now.at, job.run(&|| false), Duration::ZERO);
         }
         for (stream, from) in self.listener.accept(now.at) {
-            inputs.extend(self.clients.admit(now.at, self.reactor.registry(), stream, from));
+            inputs.extend(self.clients.admit(now.at, self.reactor.registry(), stream, from, self.terms));
         }
         for input in inputs {
             match input {
@@ -352,8 +354,8 @@ fn clients_beyond_the_limit_are_turned_away() {
 
 #[test]
 fn when_the_places_are_taken_whoever_has_most_makes_room() {
-    let mut broker =
-        Broker::with(Limits { sasl: true, ..limits(ClientLimits { connections: 3, ..Default::default() }) });
+    let mut broker = Broker::with(limits(ClientLimits { connections: 3, ..Default::default() }));
+    broker.terms.demands_identity = true;
     let greedy = [(); 3].map(|()| broker.connect_as("greedy"));
     let (_stranger, stranger) = broker.connect(&[]);
     broker.expect(&[Seen::Gone(greedy[0].1)]);

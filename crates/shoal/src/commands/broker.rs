@@ -1,5 +1,6 @@
 //! `shoal broker`: one broker, in the foreground.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::io::{self, IsTerminal};
 use std::net::{IpAddr, TcpListener};
@@ -10,7 +11,7 @@ use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
-use shoal_server::{Config, FloatingIp, Probe, Secret, TlsFiles};
+use shoal_server::{ClientListener, Config, FloatingIp, Probe, Protocol, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -23,6 +24,8 @@ const SECRET: &str = "SHOAL_CLUSTER_SECRET";
 // default would be known to all. Set it with --sasl, unless --super-users names another user. No journal
 // entry is about it; docs/security.md describes it.
 const ADMIN_PASSWORD: &str = "SHOAL_ADMIN_PASSWORD";
+/// Each with TLS has a thread and a share of the open files.
+const MOST_LISTENERS: usize = 4;
 const SHORT_SECRET_BYTES: usize = 16;
 
 #[derive(clap::Args)]
@@ -51,6 +54,17 @@ pub struct Args {
     /// Where clients are told to connect, if not to --listen.
     #[arg(long, env = "SHOAL_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     advertise: Option<Endpoint>,
+    /// The security of --listen: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL [default: by --tls-cert and --sasl].
+    #[arg(long, env = "SHOAL_LISTEN_PROTOCOL", value_name = "PROTOCOL")]
+    listen_protocol: Option<Protocol>,
+    // Gains clients on another network, or with other security, than those of --listen; no gain was measured.
+    // There is none by default, since each opens a port. Add one for clients outside a container network, or to
+    // move clients to TLS one by one. See journal/listeners.md.
+    /// One more place for clients, who are told the listener of that name on every broker. After an @ comes where
+    /// they are told to connect, if not there. It may be given several times.
+    #[arg(long = "listener", env = "SHOAL_LISTENERS", value_name = "NAME=PROTOCOL://HOST:PORT[@HOST:PORT]")]
+    #[arg(value_delimiter = ',', value_parser = listener)]
+    listeners: Vec<ClientListener>,
     // Gains a quick failover for clients with stock settings: through a rack's loss the p99 of Java producers
     // was 48 to 66 ms in three runs, against 25 s in an earlier series without it. It is off because it needs
     // a spare address for each broker, a network that lets addresses move, and capabilities. Turn it on where
@@ -107,7 +121,7 @@ pub struct Args {
     // in CPU was less than the difference between runs (159 to 176 µs a message, against 146 to 173, in
     // docs/benchmarks.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
     // it on wherever others can reach or read the network. See journal/security.md.
-    /// Take clients over TLS only, and encrypt between brokers. A PEM chain, read again when it changes.
+    /// Take clients over TLS, and encrypt between brokers. A PEM chain, read again when it changes.
     #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]
     tls_cert: Option<PathBuf>,
     /// Its key, if that is not in the same file.
@@ -175,12 +189,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{ADMIN_PASSWORD} protects nothing by itself; add --sasl"
     );
     let http = args.http.as_ref().map(|endpoint| args.http(endpoint)).transpose()?;
+    let listeners = args.client_listeners()?;
     let config = Config {
         id: BrokerId(args.id),
         rack: args.rack,
         data_dir: args.data_dir,
-        listen: args.listen,
-        advertise: args.advertise,
+        listeners,
         floating_ip: args.floating_ip.map(|ip| FloatingIp {
             ip,
             hook: args.floating_ip_hook,
@@ -213,6 +227,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
+    fn protocol(&self) -> Protocol {
+        self.listen_protocol.unwrap_or(Protocol { tls: self.tls_cert.is_some(), sasl: self.sasl })
+    }
+
+    fn client_listeners(&self) -> anyhow::Result<Vec<ClientListener>> {
+        anyhow::ensure!(
+            self.listeners.len() <= MOST_LISTENERS,
+            "give --listener {MOST_LISTENERS} times at most"
+        );
+        let mut names = BTreeSet::new();
+        for name in self.listeners.iter().filter_map(|it| it.name) {
+            anyhow::ensure!(names.insert(name), "two listeners are called {name}");
+        }
+        let (listen, advertise) = (self.listen.clone(), self.advertise.clone());
+        let first = ClientListener { name: None, protocol: self.protocol(), listen, advertise };
+        Ok([first].into_iter().chain(self.listeners.clone()).collect())
+    }
+
     fn http(&self, Endpoint { host, port }: &Endpoint) -> anyhow::Result<shoal_http::Config> {
         let listener = TcpListener::bind((host.as_str(), *port))
             .map_err(|why| anyhow!("cannot listen on {host}:{port} ({why}); give --http another address"))?;
@@ -220,7 +252,12 @@ impl Args {
             let key = self.tls_key.clone().unwrap_or_else(|| certificate.clone());
             shoal_http::Tls::read(certificate, key, self.tls_peer_ca.clone().or(self.tls_client_ca.clone()))
         });
-        Ok(shoal_http::Config { listener, data_dir: self.data_dir.clone(), tls: tls.transpose()? })
+        Ok(shoal_http::Config {
+            listener,
+            data_dir: self.data_dir.clone(),
+            tls: tls.transpose()?,
+            brokers_take_tls: self.protocol().tls,
+        })
     }
 }
 
@@ -242,6 +279,24 @@ pub(super) fn secret() -> Option<Secret> {
         tracing::warn!("{SECRET} is short enough to guess; make one with `openssl rand -hex 16`");
     }
     Some(Secret::new(words.as_encoded_bytes()))
+}
+
+fn listener(text: &str) -> Result<ClientListener, &'static str> {
+    const FORM: &str =
+        "write it as NAME=PROTOCOL://HOST:PORT, such as outside=SSL://0.0.0.0:9095@broker7.example.com:9095";
+    let (name, rest) = text.split_once('=').ok_or(FORM)?;
+    let (protocol, addresses) = rest.split_once("://").ok_or(FORM)?;
+    let name = name.trim().to_ascii_lowercase();
+    if !(1..=32).contains(&name.len())
+        || !name.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it))
+    {
+        return Err("a listener's name has 1 to 32 letters, digits, - or _");
+    }
+    let (listen, advertise) =
+        addresses.split_once('@').map_or((addresses, None), |(at, told)| (at, Some(told)));
+    let (protocol, listen, advertise) =
+        (protocol.parse()?, endpoint(listen)?, advertise.map(endpoint).transpose()?);
+    Ok(ClientListener { name: Some(name.leak()), protocol, listen, advertise })
 }
 
 fn principal(text: &str) -> Result<String, &'static str> {

@@ -22,6 +22,7 @@ mod hostile;
 mod http;
 mod java;
 mod kcat;
+mod listeners;
 mod liveness;
 mod logins;
 mod lost_answers;

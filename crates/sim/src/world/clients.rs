@@ -207,7 +207,7 @@ impl World {
         self.with_clients(host, |clients, now| {
             clients.scheduler.open(now, ConnectionId(socket.number()), tenant, port)
         });
-        Origin { address: SocketAddr::from(([10, 1, 0, 1], socket.stream as u16)), encrypted, certificate }
+        Origin { encrypted, certificate, ..SocketAddr::from(([10, 1, 0, 1], socket.stream as u16)).into() }
     }
 
     pub(super) fn welcome(&mut self, host: BrokerId, id: ConnectionId, user: String) {

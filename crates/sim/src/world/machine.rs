@@ -188,6 +188,11 @@ impl World {
         Config {
             registration,
             versions: self.machine(id).versions,
+            // An operator who installs another binary also adds a listener, which every image must then have.
+            listeners: (self.machine(id).versions != Versions::SUPPORTED)
+                .then(|| ("outside".into(), Endpoint { host: format!("outside{id}"), port: 9095 }))
+                .into_iter()
+                .collect(),
             join,
             pinned: None,
             logs_of: Identity::read(&self.machine(id).device(Drive::Logs).disk)

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use shoal_base::Frame;
 use shoal_replication::Replicas;
-use shoal_wire::{Header, Writer};
+use shoal_wire::Writer;
 use slab::Slab;
 
 use super::cursor::{Cursor, Part};
+use crate::connections::Responder;
 use crate::data::leadership::Hints;
 
 /// `parts` has each topic's together.
 pub(super) fn encode(
-    header: Header,
+    &Responder { header, listener, .. }: &Responder,
     throttle_time: Duration,
     session: i32,
     parts: &[Part],
@@ -22,7 +23,7 @@ pub(super) fn encode(
     let batches = parts.iter().flat_map(|part| &part.batches);
     let copied: usize = batches.map(|batch| batch.len()).filter(|&size| size < Writer::SHARE_FROM).sum();
     let mut writer = Writer::responding(header, 48 + 64 * parts.len() + copied);
-    let mut hints = Hints::new(replicas, header.version >= 16);
+    let mut hints = Hints::new(replicas, listener, header.version >= 16);
     writer.i32(throttle_time.as_millis() as i32);
     if header.version >= 7 {
         writer.error(None);

@@ -386,7 +386,7 @@ impl Session {
         });
         // Some clients keep only the last mention of a topic.
         parts.sort_by_key(|part| &self.cursors[part.cursor].topic);
-        let frame = response::encode(poll.to.header, throttle_time, self.id, &parts, &self.cursors, replicas);
+        let frame = response::encode(&poll.to, throttle_time, self.id, &parts, &self.cursors, replicas);
         parts.clear();
         parts.shrink_to(16);
         self.parts = parts;

@@ -140,9 +140,24 @@ fn facts(status: &Status) -> String {
     let lines = facts
         .into_iter()
         .chain(version(status).map(|it| ("version", it)))
+        .chain(listeners(status).map(|it| ("listeners", it)))
         .chain(budget)
         .map(|(name, fact)| format!("{:<12}{fact}", style(name).dim()));
     lines.collect::<Vec<_>>().join("\n")
+}
+
+/// A listener's clients cannot reach the partitions of a broker that lacks it.
+fn listeners(status: &Status) -> Option<String> {
+    let names =
+        std::collections::BTreeSet::from_iter(status.brokers.iter().flat_map(|it| it.listeners.keys()));
+    let describe = |name: &String| {
+        let without = status.brokers.iter().filter(|it| !it.listeners.contains_key(name));
+        match Vec::from_iter(without.map(|it| BrokerId(it.id))).as_slice() {
+            [] => name.clone(),
+            without => format!("{name} (not on {})", words::brokers(without)),
+        }
+    };
+    (!names.is_empty()).then(|| Vec::from_iter(names.into_iter().map(describe)).join("; "))
 }
 
 fn version(status: &Status) -> Option<String> {
