@@ -249,7 +249,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            has_long_drought: replicas.has_long_drought(),
+            has_long_drought: replicas.has_long_drought(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
             busiest: None,

@@ -58,9 +58,9 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
 
 impl Replicas {
     /// Whether some partition that we lead has long acknowledged no write, because all are overdue.
-    pub fn has_long_drought(&self) -> bool {
+    pub fn has_long_drought(&self, now: Now) -> bool {
         let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
-        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_drought()))
+        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_drought(now.at)))
     }
 
     pub(crate) fn needs_review(&self) -> bool {

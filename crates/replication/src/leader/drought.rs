@@ -36,7 +36,6 @@ struct Spell {
     was_a_follower_late: bool,
     /// On a quiet partition, no new write may come to show that the trouble has passed.
     is_still_late: bool,
-    has_been_long: bool,
 }
 
 impl Drought {
@@ -50,7 +49,6 @@ impl Drought {
             spell.was_own_disk_late |= signs.own_lag >= SLOW;
             spell.is_still_late = signs.is_overdue || signs.own_lag.max(signs.followers_lag) >= SLOW;
             spell.was_a_follower_late |= signs.followers_lag >= SLOW;
-            spell.has_been_long |= spell.is_long(now);
         }
     }
 
@@ -63,23 +61,16 @@ impl Drought {
     }
 
     pub fn calls_for_another_leader(&self, now: Moment, has_bad_links: impl FnOnce() -> bool) -> bool {
+        let is_own_disks = self.0.as_ref().is_some_and(|it| it.was_own_disk_late && !it.was_a_follower_late);
+        self.is_long(now) && (is_own_disks || has_bad_links())
+    }
+
+    pub fn is_long(&self, now: Moment) -> bool {
         self.0.as_ref().is_some_and(|it| {
-            let is_own_disks = it.was_own_disk_late && !it.was_a_follower_late;
-            it.is_long(now) && (is_own_disks || has_bad_links())
+            it.is_still_late
+                && now - it.first_overdue >= LONGEST
+                && it.last_overdue - it.first_overdue >= LEAST_SPREAD
         })
-    }
-
-    /// It stays so until the drought ends, since nothing need look late between two rounds of a producer's retries.
-    pub fn has_been_long(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.has_been_long)
-    }
-}
-
-impl Spell {
-    fn is_long(&self, now: Moment) -> bool {
-        self.is_still_late
-            && now - self.first_overdue >= LONGEST
-            && self.last_overdue - self.first_overdue >= LEAST_SPREAD
     }
 }
 

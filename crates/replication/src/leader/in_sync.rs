@@ -79,8 +79,8 @@ impl Leader {
         self.watched
     }
 
-    pub fn has_long_drought(&self) -> bool {
-        self.drought.has_been_long()
+    pub fn has_long_drought(&self, now: Moment) -> bool {
+        self.drought.is_long(now)
     }
 
     fn pause_between_asks(&self, lags: &[Duration]) -> Duration {
