@@ -226,6 +226,16 @@ impl World {
     }
 
     pub fn queue_start(&mut self, id: i32, rack: String) {
+        self.queue_run(id, rack, false);
+    }
+
+    /// A restart whose machine remembers that the disk has lost nothing.
+    pub fn resume(&mut self, id: i32) {
+        self.queue_run(id, self.image.broker(BrokerId(id)).unwrap().rack().to_owned(), true);
+        self.commit();
+    }
+
+    fn queue_run(&mut self, id: i32, rack: String, is_heir: bool) {
         self.incarnations += 1;
         let registration = Registration {
             id: BrokerId(id),
@@ -240,7 +250,7 @@ impl World {
         self.controller.handle_request(
             self.now,
             registration.sender(),
-            Request::Register { registration, replaces, versions: self.versions },
+            Request::Register { registration, replaces, versions: self.versions, is_heir },
         );
     }
 
@@ -290,7 +300,8 @@ impl World {
             promised: 0,
             committed: 0,
             end,
-            has_waited_half: false,
+            committed_within: None,
+            was_trusted: false,
         };
         self.send(from, Request::ReportLogs(vec![report]));
     }

@@ -4,7 +4,7 @@
 use std::fs;
 
 use crate::limits::FAILOVER;
-use crate::rig::{Broker, Cluster, Probe, Setup, under_load, values, wait_for, without_load};
+use crate::rig::{Broker, Cluster, Probe, Setup, Way, under_load, values, wait_for, without_load};
 
 /// The replicas of the load's first partition.
 fn first_replicas(cluster: &Cluster) -> [Broker; 3] {
@@ -63,7 +63,17 @@ fn two_empty_disks_wait_for_the_third_copy() {
 
 #[test]
 fn two_missing_logs_folders_wait_for_the_third_copy_under_load() {
+    miss_two_logs_folders(Way::Setting);
+}
+
+#[test]
+fn two_missing_logs_folders_wait_even_for_a_copy_that_is_gone() {
+    miss_two_logs_folders(Way::Command);
+}
+
+fn miss_two_logs_folders(way: Way) {
     under_load(Setup::of(6), |cluster| {
+        way.prepare(cluster);
         cluster.await_voters(5);
         let [first, second, last] = first_replicas(cluster);
         let others = cluster.all_but(&[last]);
@@ -71,6 +81,7 @@ fn two_missing_logs_folders_wait_for_the_third_copy_under_load() {
         black_out(cluster);
         [first, second].into_iter().for_each(|broker| cluster.disk(broker).unmount("logs"));
         cluster.start(&others);
+        way.go_on_without(cluster, last);
         cluster.await_status(first, &[&format!("waiting for broker {last} to return, which may hold more")]);
         cluster.start(&[last]);
         cluster.run(0, "status --wait 60");
@@ -101,7 +112,17 @@ fn a_partition_whose_only_copies_in_sync_are_unmounted_waits_until_they_are_back
 /// Both were rebuilt in the folder under the mount point, so the disks that return are old.
 #[test]
 fn two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy() {
+    mount_two_disks_again(Way::Setting);
+}
+
+#[test]
+fn two_disks_that_are_mounted_again_wait_even_for_a_copy_that_is_gone() {
+    mount_two_disks_again(Way::Command);
+}
+
+fn mount_two_disks_again(way: Way) {
     under_load(Setup::of(6), |cluster| {
+        way.prepare(cluster);
         cluster.await_voters(5);
         let [first, second, last] = first_replicas(cluster);
         for broker in [first, second] {
@@ -115,6 +136,7 @@ fn two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy()
         black_out(cluster);
         [first, second].into_iter().for_each(|broker| cluster.disk(broker).mount_again("logs"));
         cluster.start(&others);
+        way.go_on_without(cluster, last);
         cluster.await_status(first, &[&format!("waiting for broker {last} to return, which may hold more")]);
         cluster.start(&[last]);
         cluster.run(0, "status --wait 60");
@@ -130,7 +152,7 @@ fn two_of_three_voters_come_back_empty_and_wait_for_the_third_and_a_second_disk(
         cluster.await_log(0, "waiting for an answer from");
         cluster.start(&[2]);
         // The third cannot tell whether the others decided anything without it.
-        cluster.await_status(2, &["Failing.", "a second broker with its own metadata", "--take-over"]);
+        cluster.await_status(2, &["Failing.", "the disks of voters 0, 1", "--take-over"]);
         cluster.kill(&[0]);
         cluster.disk(0).mount_again("");
         cluster.start(&[0]);
