@@ -40,6 +40,7 @@ impl World {
             added_in,
             versions: self.versions,
             listeners: Default::default(),
+            is_heir: false,
         };
         self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
         self.commit();
@@ -177,6 +178,7 @@ fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_addres
         added_in: Some(epoch),
         versions: world.versions,
         listeners: Default::default(),
+        is_heir: false,
     };
     world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));
     world.send(heir.0, Request::ReleaseIps(vec![(ip(0), epoch)]));

@@ -4,7 +4,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::rig::{Broker, Cluster, Probe, values, wait_for, without_load};
+use crate::rig::{Broker, Cluster, Probe, Way, values, wait_for, without_load};
 
 /// A quiet partition's high watermark is on every replica's disk by then.
 const SETTLED: Duration = Duration::from_secs(3);
@@ -31,7 +31,8 @@ fn await_metric(cluster: &Cluster, name: &str, value: f64) {
 }
 
 /// Brokers 0 and 1 come back from a blackout on backups, and 2 stays down. Returns what only that one holds.
-fn restore_two_of_three(cluster: &mut Cluster) -> Vec<String> {
+fn restore_two_of_three(cluster: &mut Cluster, way: Way) -> Vec<String> {
+    way.prepare(cluster);
     cluster.await_voters(5);
     create(cluster, &[0, 1, 2]);
     [0, 1].into_iter().for_each(|broker| cluster.back_up(broker));
@@ -42,14 +43,24 @@ fn restore_two_of_three(cluster: &mut Cluster) -> Vec<String> {
     cluster.cut_power(&cluster.everyone());
     [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("logs"));
     cluster.start(&[0, 1, 3, 4]);
+    way.go_on_without(cluster, 2);
     cluster.await_status(0, &["Failing.", "Broker 2 is dead", "came back with"]);
     newer
 }
 
 #[test]
 fn two_restored_disks_wait_for_the_third_copy() {
+    wait_for_the_third_copy(Way::Setting);
+}
+
+#[test]
+fn two_restored_disks_wait_even_for_a_copy_that_is_gone() {
+    wait_for_the_third_copy(Way::Command);
+}
+
+fn wait_for_the_third_copy(way: Way) {
     without_load(5, |cluster| {
-        let newer = restore_two_of_three(cluster);
+        let newer = restore_two_of_three(cluster, way);
         sleep(Duration::from_secs(8));
         cluster.await_status(0, &["Failing.", "came back with"]);
         cluster.start(&[2]);
@@ -60,8 +71,17 @@ fn two_restored_disks_wait_for_the_third_copy() {
 
 #[test]
 fn the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it() {
+    outvote_the_last_copy(Way::Setting);
+}
+
+#[test]
+fn the_last_copy_is_set_aside_when_an_operator_has_given_it_up() {
+    outvote_the_last_copy(Way::Command);
+}
+
+fn outvote_the_last_copy(way: Way) {
     without_load(5, |cluster| {
-        let lost = restore_two_of_three(cluster);
+        let lost = restore_two_of_three(cluster, way);
         cluster.run(0, "force-leader t --yes");
         cluster.await_status(0, &["Every partition takes writes", "Broker 2 is dead"]);
         cluster.run(0, "losses acknowledge");
@@ -164,7 +184,17 @@ fn a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_s
 /// Three are rolled back and one is empty. The fifth has another history from then on, which it must give up.
 #[test]
 fn a_topic_that_four_of_five_voters_have_forgotten_is_set_aside() {
+    forget_a_topic_on_four_of_five(Way::Setting);
+}
+
+#[test]
+fn a_forgotten_topic_is_set_aside_once_the_fifth_voter_is_gone() {
+    forget_a_topic_on_four_of_five(Way::Command);
+}
+
+fn forget_a_topic_on_four_of_five(way: Way) {
     without_load(5, |cluster| {
+        way.prepare(cluster);
         let all = cluster.everyone();
         cluster.await_voters(5);
         cluster.run(0, "topic create earlier --partitions 1");
@@ -178,6 +208,7 @@ fn a_topic_that_four_of_five_voters_have_forgotten_is_set_aside() {
         [0, 1, 3].into_iter().for_each(|broker| cluster.disk(broker).restore_part("metadata"));
         cluster.disk(2).unmount("metadata");
         cluster.start(&[0, 1, 2, 3]);
+        way.go_on_without(cluster, 4);
         cluster.await_status(0, &["3 loss alarms"]);
         (0..3).for_each(|broker| assert_eq!(cluster.read_set_aside(broker), forgotten));
 

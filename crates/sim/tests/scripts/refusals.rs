@@ -25,7 +25,7 @@ async fn lose_the_majority(sim: &Sim) -> [BrokerId; 3] {
 
 #[test]
 fn without_a_controller_only_partitions_that_need_a_decision_refuse() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (_, mut whole) = written(sim, "whole", &[A, B]).await;
         let (_, mut too_large) = written(sim, "needs-a-smaller-set", &[A, B, C]).await;
         let (_, mut leaderless) = written(sim, "needs-a-leader", &[C, A, B]).await;

@@ -68,26 +68,31 @@ fn a_voter_that_forgot_its_vote_elects_no_second_leader_in_that_term() {
 /// Execution 4.
 #[test]
 fn a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout() {
-    script(Setup::of(5), async |sim| {
-        let [old, rest @ ..] = voters::<5>(sim).await;
-        sim.isolate(&[old]);
-        // A broker asks for the topic of groups by itself, and so without an echo.
-        let first_use = FindCoordinatorRequest::default().with_key("any".into());
-        sim.connect(old).call(&first_use, 3, ms(100)).await.unwrap();
-        sim.sleep(ms(100)).await;
-        blackout(sim);
+    for way in Way::BOTH {
+        script(Setup::of(5), async move |sim| {
+            way.prepare(sim).await;
+            let [old, rest @ ..] = voters::<5>(sim).await;
+            sim.isolate(&[old]);
+            // A broker asks for the topic of groups by itself, and so without an echo.
+            let first_use = FindCoordinatorRequest::default().with_key("any".into());
+            sim.connect(old).call(&first_use, 3, ms(100)).await.unwrap();
+            sim.sleep(ms(100)).await;
+            blackout(sim);
 
-        sim.heal();
-        sim.cut_one_way(&rest, &sim.brokers());
-        sim.sleep(secs(1)).await;
-        assert!(rest.iter().all(|&voter| sim.has_heard(voter, old) && reach(sim, voter) < reach(sim, old)));
-        sim.cut_power(old);
-        sim.mend(&rest, &rest);
-        sim.within(FAILOVER, "the rest decide again", sim.create_partition("t", &rest[..3])).await;
-        sim.heal();
-        sim.settle().await;
-        assert!(sim.belief_of(old).image.topic_named("__consumer_offsets").is_none());
-    });
+            sim.heal();
+            sim.cut_one_way(&rest, &sim.brokers());
+            sim.sleep(secs(1)).await;
+            assert!(
+                rest.iter().all(|&voter| sim.has_heard(voter, old) && reach(sim, voter) < reach(sim, old))
+            );
+            sim.cut_power(old);
+            sim.mend(&rest, &rest);
+            sim.within(FAILOVER, "the rest decide again", sim.create_partition("t", &rest[..3])).await;
+            sim.heal();
+            sim.settle().await;
+            assert!(sim.belief_of(old).image.topic_named("__consumer_offsets").is_none());
+        });
+    }
 }
 
 /// Execution 8.
