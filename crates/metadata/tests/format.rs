@@ -173,6 +173,7 @@ fn records_and_images_keep_their_bytes() {
         kind 37: da01c450
         kind 38: 061eb515
         kind 39: 48bac528
+        kind 40: b5d633e1
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);
