@@ -75,6 +75,7 @@ def gone_without_a_controller(cluster):
     live = min(seated - {first, first + 3})
     cluster.create("t")
     assert put(cluster, "t", ONE)
+    place(cluster, "single", [first])
     assert f"broker {live} is up" in refusal(cluster, f"gone {live} --yes")
     assert "has no broker 77" in refusal(cluster, "gone 77 --yes")
     blackout_without(cluster, first, first + 3)
@@ -85,7 +86,7 @@ def gone_without_a_controller(cluster):
     assert "add --yes" in cluster.cli(f"gone {first} {first + 3}", "go on\n").stderr
     assert awaited(cluster, live) == [first, first + 3]
     ran = cli_at(cluster, spare, f"gone {first}, {first + 3} --yes")
-    assert ran.returncode == 0 and "may be lost" in ran.stdout, ran
+    assert ran.returncode == 0 and "may be lost" in ran.stdout and "still have no leader" in ran.stdout, ran
     assert put(cluster, "t", ONE, 15) and f"broker {first} is gone" in cluster.cli("events").stdout
     cluster.start(first)
     cluster.start(first + 3)

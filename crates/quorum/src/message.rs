@@ -126,6 +126,8 @@ pub struct RaftMessage {
     pub blank: bool,
     /// The sender would lead if asked.
     pub willing: bool,
+    /// The sender's disk hangs or is full, so it can promise nothing.
+    pub is_stuck: bool,
     pub term: u64,
     pub rpc: Rpc,
     #[serde(deserialize_with = "or_default")]

@@ -38,9 +38,14 @@ pub fn advise_going_on(missing: &[BrokerId]) -> String {
 }
 
 impl Consensus {
+    /// A voter that cannot write is as good as absent.
+    fn last_present(&self, id: BrokerId) -> Option<Moment> {
+        self.peers.get(&id).map(|peer| peer.stuck_since.unwrap_or(peer.heard))
+    }
+
     fn silent_since(&self, id: BrokerId) -> Option<Moment> {
         let since = self.absences.seeking_since.filter(|_| id != self.me.id)?;
-        Some(self.peers.get(&id).map_or(since, |peer| peer.heard.max(since)))
+        Some(self.last_present(id).map_or(since, |at| at.max(since)))
     }
 
     fn excuses(&self, id: BrokerId) -> bool {
@@ -89,9 +94,8 @@ impl Consensus {
 
     /// What the votes of those who answer would be worth, and who does not answer.
     fn attendance(&self, now: Moment) -> (Vec<Vote>, Vec<BrokerId>) {
-        let is_near = |id: &BrokerId| {
-            *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
-        };
+        let is_near =
+            |id: &BrokerId| *id == self.me.id || self.last_present(*id).is_some_and(|at| now - at < SILENCE);
         let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
         (near.into_iter().map(|id| self.vote_of(id)).collect(), missing)
     }
@@ -153,6 +157,10 @@ impl Consensus {
                  that only the missing ones hold"
             ),
         };
-        Some(format!("voters {} to return, because {why}; {advice}", listed(missing)))
+        let is_stuck = |id: &&BrokerId| self.peers.get(id).is_some_and(|it| it.stuck_since.is_some());
+        let stuck = String::from_iter(
+            missing.iter().filter(is_stuck).map(|id| format!(" (the disk of {id} hangs or is full)")),
+        );
+        Some(format!("voters {} to return{stuck}, because {why}; {advice}", listed(missing)))
     }
 }

@@ -86,6 +86,8 @@ struct Peer {
     sender: Sender,
     met: Moment,
     heard: Moment,
+    /// Since when it has said that it can promise nothing.
+    stuck_since: Option<Moment>,
     trusted: bool,
     blank: bool,
     willing: bool,
@@ -261,6 +263,7 @@ impl Consensus {
             sender: from,
             met: now,
             heard: now,
+            stuck_since: None,
             trusted: false,
             blank: false,
             willing: false,
@@ -278,7 +281,7 @@ impl Consensus {
 
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
-        let RaftMessage { to, trusted, blank, willing, term, rpc, past, missed } = message;
+        let RaftMessage { to, trusted, blank, willing, is_stuck, term, rpc, past, missed } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let contradicts =
             matches!(&rpc, Rpc::Append { run, .. } if term >= self.raft.term && self.is_contradicted_by(run));
@@ -292,6 +295,7 @@ impl Consensus {
         peer.trusted |= trusted;
         peer.blank = blank;
         peer.willing = willing;
+        peer.stuck_since = is_stuck.then(|| peer.stuck_since.unwrap_or(now));
         self.is_unexplained_copy &= blank || past.is_copy || to != Some(self.me.incarnation);
         peer.past = *past;
         let misses_nobody = missed.is_empty();
@@ -448,6 +452,7 @@ impl Consensus {
             trusted: self.is_trusted(),
             blank: self.is_blank(),
             willing: self.is_willing(now),
+            is_stuck: self.writer.is_stuck(now),
             term: message.term,
             rpc,
             past: self.past.clone().into(),

@@ -106,6 +106,22 @@ fn neither_a_minority_nor_a_bare_majority_with_an_empty_or_a_copied_disk_goes_on
     }
 }
 
+#[test]
+fn a_voter_that_returns_with_a_disk_that_hangs_counts_as_absent() {
+    for site in Site::BOTH {
+        let mut world = site.formed(1, 5, 5);
+        world.machines[4].disk_hung_until = world.now + ms(60_000);
+        blackout_without(&mut world, &[]);
+        if site == Site::WithOperator {
+            world.run(ms(20_000));
+            let advice = world.quorum(0).waiting_for().unwrap();
+            assert!(advice.contains("the disk of 4 hangs") && advice.contains("`shoal gone 4`"), "{advice}");
+            world.with(0, |process, now| process.quorum.excuse(now, &process.quorum.status(now).absences));
+        }
+        world.until(ms(15_000), |world| (0..4).all(|n| world.quorum(n).is_trusted()));
+    }
+}
+
 /// Voter 2 is heard for a moment, and is lost again before it can vote.
 #[test]
 fn a_command_that_comes_late_does_not_excuse_a_later_absence() {

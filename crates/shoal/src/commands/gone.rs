@@ -80,8 +80,20 @@ pub fn run(Args { brokers, yes, connect }: Args) -> Result<()> {
         for request in requests {
             client.ask::<()>(&request).await?;
         }
-        print::line(format!("The cluster goes on without {whom}. A broker that returns rejoins by itself."))
+        print::line(format!("The cluster goes on without {whom}. A broker that returns rejoins by itself."))?;
+        if timeout(TIME_TO_NOTICE, until_all_are_led(&client)).await.is_err() {
+            print::line(
+                "But some partitions still have no leader; `shoal status` says what else they need.",
+            )?;
+        }
+        Ok(())
     })
+}
+
+async fn until_all_are_led(client: &Client) {
+    while !best_informed(client).await.is_ok_and(|it| it.is_current() && it.partitions.offline == 0) {
+        sleep(LOOK_EVERY).await;
+    }
 }
 
 /// Either there is a controller, or the voters could elect one without those that are absent.
