@@ -47,7 +47,7 @@ One of two voters may be empty, or a cluster of two could not replace a disk. Th
 
 The record for partitions is bound to the moment at which the broker's state last changed. Without a controller that moment is known only after the operator has answered, so the command gives up if it is not done 28 s later.
 
-Two things were wrong at first. A voter that answers but whose disk hangs was not absent, so nothing named it, and the setting never gave it up. And the command said that the cluster went on while
+Three things were wrong at first. Voters that made way for a slow ballot said nothing, and so missed each other: they now speak every 300 ms while they seek a leader. A voter that answers but whose disk hangs was not absent, so nothing named it, and the setting never gave it up. And the command said that the cluster went on while
 partitions were still without a leader for other reasons. A voter that is heard but hears nothing is still not absent: it must be stopped first.
 
 ## What no rule can do
@@ -79,8 +79,6 @@ The real code is run through all 81 fates of four disks of five, each its own, o
 - Two counter-examples were the model's own faults. A voter that had only heard of a term counted as remembering its election. And a leader could vote against its own unsynced entry without crashing.
 
 ## Tests that changed
-
-[An independent check](check-of-absent-voters.md) is where their verdicts go.
 
 | Tests | Change |
 |---|---|

@@ -138,14 +138,35 @@ pub struct RaftMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Rpc {
-    Append { run: Run, commit: u64 },
-    Appended { through: u64 },
-    AppendRefused { after: u64, hint: Position },
-    Heartbeat { commit: u64, round: u64 },
-    HeartbeatHeard { round: u64 },
-    AskVote { trial: bool, log_end: Position },
-    Vote { trial: bool, granted: bool },
+    Append {
+        run: Run,
+        commit: u64,
+    },
+    Appended {
+        through: u64,
+    },
+    AppendRefused {
+        after: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+        round: u64,
+    },
+    HeartbeatHeard {
+        round: u64,
+    },
+    AskVote {
+        trial: bool,
+        log_end: Position,
+    },
+    Vote {
+        trial: bool,
+        granted: bool,
+    },
     StandNow,
+    /// Only the rest of the message, from a voter that has been seeking a leader for some time.
+    Attend,
 }
 
 impl Body {

@@ -5,6 +5,7 @@
 //! to excuse, and none outlasts its absence. A voter is left out only while every run that remains excuses it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
 use shoal_metadata::Absence;
@@ -13,19 +14,31 @@ use super::Consensus;
 use super::counting::{Electorate, Vote, majority_of};
 use super::election::SILENCE;
 use crate::listed;
+use crate::message::Rpc;
 use crate::state::Anchors;
+use crate::store::Ticket;
+
+/// Voters that make way for a slow ballot would otherwise take each other for absent.
+const ATTEND_EVERY: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Absences {
     /// Since when this run has sought a leader that needs no excuses. Before that, voters do not talk to each other.
     seeking_since: Option<Moment>,
+    attend_at: Moment,
     /// The start of each absence that is excused.
     excused: BTreeMap<BrokerId, Moment>,
 }
 
 impl Absences {
     pub fn seek(&mut self, now: Moment) {
-        self.seeking_since.get_or_insert(now);
+        if self.seeking_since.is_none() {
+            (self.seeking_since, self.attend_at) = (Some(now), now + ATTEND_EVERY);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.seeking_since.map(|_| self.attend_at)
     }
 }
 
@@ -74,7 +87,15 @@ impl Consensus {
         }
         if !self.is_voter() || self.needs_no_excuses(now) {
             self.absences = Absences::default();
-        } else if let Some(wait) = self.gone_after {
+            return;
+        }
+        if now >= self.absences.attend_at {
+            self.absences.attend_at = now + ATTEND_EVERY;
+            for to in Vec::from_iter(self.peers.keys().copied()) {
+                self.send(now, Ticket::default(), to, self.raft.term, Rpc::Attend);
+            }
+        }
+        if let Some(wait) = self.gone_after {
             let overdue = self.missed(now).into_iter().filter(|(it, _)| now - it.since >= wait);
             overdue.for_each(|(it, _)| self.excuse(now, it));
         }

@@ -345,10 +345,12 @@ impl Consensus {
         if mem::take(&mut self.election.invited) && able && self.leadership.is_none() {
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         }
+        if now >= self.election.stand_at && self.leadership.is_none() {
+            self.absences.seek(now);
+        }
         if now < self.may_stand_at() || self.leadership.is_some() {
             return;
         }
-        self.absences.seek(now);
         let hurried = self.election.is_hurried(now);
         self.election.stand_at =
             now + self.election.jittered(if hurried { HURRIED_RETRY } else { CALM_RETRY });

@@ -314,7 +314,7 @@ impl Consensus {
             ),
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.
-            Rpc::Vote { .. } | Rpc::StandNow => {}
+            Rpc::Vote { .. } | Rpc::StandNow | Rpc::Attend => {}
             Rpc::Heartbeat { commit: index, .. } | Rpc::Appended { through: index } if index > end => {}
             Rpc::Append { commit, .. } | Rpc::Heartbeat { commit, .. } => {
                 self.step(now, from.id, term, &rpc);
@@ -380,7 +380,7 @@ impl Consensus {
             Some(leadership) => Some(leadership.deadline()),
             None => self.is_voter().then(|| self.election_deadline()),
         };
-        earliest([role, self.writer.deadline()])
+        earliest([role, self.writer.deadline(), self.absences.deadline()])
     }
 
     fn step(&mut self, now: Moment, from: BrokerId, term: u64, rpc: &Rpc) {
@@ -447,13 +447,17 @@ impl Consensus {
             let kind = mem::discriminant(&rpc);
             self.outbox.retain(|(at, id, old)| (*at, *id, mem::discriminant(&old.rpc)) != (ticket, to, kind));
         }
+        self.send(now, ticket, to, message.term, rpc);
+    }
+
+    fn send(&mut self, now: Moment, ticket: Ticket, to: BrokerId, term: u64, rpc: Rpc) {
         let ours = RaftMessage {
             to: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             trusted: self.is_trusted(),
             blank: self.is_blank(),
             willing: self.is_willing(now),
             is_stuck: self.writer.is_stuck(now),
-            term: message.term,
+            term,
             rpc,
             past: self.past.clone().into(),
             missed: self.missed(now),

@@ -66,6 +66,7 @@ pub fn to_raft(from: BrokerId, term: u64, rpc: &Rpc) -> Message {
             reject: !granted,
             ..of(if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse })
         },
+        Rpc::Attend => unreachable!("raft-rs is not told of it"),
         Rpc::StandNow => of(MsgTimeoutNow),
     }
 }
