@@ -5,13 +5,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, ProducerOwner};
+use shoal_base::{Frame, Moment, ProducerOwner, earliest};
 use shoal_metadata::{Issued, QuotaKey};
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::admin::unconfirmed;
+use crate::alarms::Alarms;
 use crate::data::{Gaps, GivenUp};
 use crate::failure::Failure;
+use crate::fence::{Fence, Point, Probe};
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
@@ -52,6 +54,8 @@ pub(crate) struct Responder {
     pub memory: usize,
     /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
     pub echo: Option<Issued>,
+    /// If it has an echo, [the index](shoal_metadata::Warrant::present_at) after which its client was still there.
+    pub present_at: u64,
     /// How many requests came before it on its connection.
     turn: u64,
 }
@@ -76,6 +80,9 @@ struct Connection {
     refused_until: Moment,
     gaps: Gaps,
     given_up: GivenUp,
+    fence: Box<Fence>,
+    /// Of the next answer, as a probe.
+    has_sent_first_byte: bool,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
     replies: VecDeque<Option<Frame>>,
@@ -95,6 +102,8 @@ pub(crate) struct Connections {
     misrouted: VecDeque<(Moment, ConnectionId)>,
     /// Whether a connection has opened or closed since their addresses were last asked for.
     has_changed: bool,
+    /// When the probes end that have been acknowledged.
+    acknowledged: Alarms,
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
@@ -104,7 +113,7 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
-    pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
+    pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>, now: Point) {
         self.has_changed = true;
         let connection = Connection {
             origin,
@@ -115,6 +124,8 @@ impl Connections {
             refused_until: Moment::START,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
+            fence: Box::new(Fence::new(now)),
+            has_sent_first_byte: false,
             answered: 0,
             replies: VecDeque::new(),
         };
@@ -149,7 +160,44 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, request);
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, rights, memory: request.memory(), echo, turn })
+        let present_at = echo.map_or(0, |_| connection.fence.present.index);
+        Some(Responder { connection: id, header, rights, memory: request.memory(), echo, present_at, turn })
+    }
+
+    pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {
+        self.open.get_mut(&id).map(|connection| &mut *connection.fence)
+    }
+
+    /// Finds out whether the client still waits for its only open request. If so, [`Self::next_present`] will tell.
+    pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
+        let Some(connection) = self.open.get_mut(&id).filter(|it| !it.replies.is_empty()) else { return };
+        connection.fence.add_probe(probe);
+        let sends = probe.sends_first_byte && !std::mem::replace(&mut connection.has_sent_first_byte, true);
+        self.outputs.push(Output::Probe(id, sends.then(Frame::first_byte)));
+    }
+
+    pub fn handle_acknowledged(&mut self, id: ConnectionId) {
+        if let Some(probe) = self.fence(id).and_then(|fence| fence.probe) {
+            self.acknowledged.set(probe.ends_after, id);
+        }
+    }
+
+    /// A connection whose probe has succeeded, and after which point its client was there.
+    pub fn next_present(&mut self, now: Moment) -> Option<(ConnectionId, Point)> {
+        loop {
+            let id = self.acknowledged.take_due(now)?;
+            let waiting = self.open.get_mut(&id).filter(|it| !it.replies.is_empty());
+            if let Some(present) = waiting.and_then(|connection| connection.fence.note_present()) {
+                return Some((id, present));
+            }
+        }
+    }
+
+    /// For a request that is answered before its probe has ended.
+    pub fn cancel_probe(&mut self, id: ConnectionId) {
+        if let Some(probe) = self.fence(id).and_then(|fence| fence.probe.take()) {
+            self.acknowledged.cancel(probe.ends_after, id);
+        }
     }
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {
@@ -206,9 +254,15 @@ impl Connections {
         self.open.get_mut(&id).into_iter().for_each(|connection| connection.rights = None);
     }
 
-    pub fn reply(&mut self, to: Responder, frame: Frame) {
+    pub fn reply(&mut self, to: Responder, mut frame: Frame) {
         let Some(connection) = self.open.get_mut(&to.connection) else { return };
         let Some(place) = to.turn.checked_sub(connection.answered) else { return };
+        if std::mem::take(&mut connection.has_sent_first_byte) {
+            let Some(rest) = frame.after_first_byte() else {
+                return self.close(to, "its answer is too long to follow the probe");
+            };
+            frame = rest;
+        }
         connection.replies[place as usize] = Some(frame);
         while let Some(frame) = connection.replies.front_mut().and_then(Option::take) {
             connection.replies.pop_front();
@@ -276,7 +330,7 @@ impl Connections {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.misrouted.front().map(|&(at, _)| at)
+        earliest([self.misrouted.front().map(|&(at, _)| at), self.acknowledged.next()])
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Output> {

@@ -99,6 +99,8 @@ impl From<shoal_metadata::Refusal> for Failure {
         let code = match refusal.kind {
             // NOT_CONTROLLER would promise that nothing happened.
             RefusalKind::NoController => ErrorCode::RequestTimedOut,
+            // It does promise that, and most clients send the request again by themselves.
+            RefusalKind::Fenced => ErrorCode::NotController,
             RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
             // Applications take TOPIC_ALREADY_EXISTS for success. On this one they try again.
             RefusalKind::NameHeld => ErrorCode::LeaderNotAvailable,

@@ -8,6 +8,7 @@
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `admin`: changes, which the controller decides.
+//! - `fence`: requests that may be older than a change which they would undo.
 //! - `operator`: what Shoal's own tools ask.
 //! - `quotas`: limits on the bytes of users and client ids.
 //! - `security`: logging in, users and ACLs, and what each request needs.
@@ -19,6 +20,7 @@ mod configs;
 mod connections;
 mod data;
 mod failure;
+mod fence;
 mod groups;
 mod handler;
 mod operator;
@@ -28,6 +30,7 @@ mod security;
 mod table;
 mod topics;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -40,10 +43,11 @@ use shoal_wire::messages::ApiKey;
 
 use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::MetadataCache;
-use crate::connections::Connections;
+use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
+use crate::fence::Point;
 use crate::groups::Inquiries;
-use crate::handler::Call;
+use crate::handler::{Call, Handler};
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
@@ -57,8 +61,6 @@ pub use table::supported_versions;
 /// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
 /// part of the largest request takes a tenth of a second.
 const LARGEST_WITHOUT_RIGHTS: usize = 4 << 20;
-/// For a request that needs no echo, but waits for a sign that its client is still there.
-const LOOK_AGAIN_FOR_CLIENT: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub enum Output {
@@ -68,6 +70,9 @@ pub enum Output {
     Welcome(ConnectionId, String),
     /// It is over its quota, so none of its requests should be read until then.
     Mute(ConnectionId, Moment),
+    /// Send this, if anything, ahead of the reply. Call [`Api::handle_acknowledged`] once the client's kernel has acknowledged
+    /// all that was sent, unless the reply comes first.
+    Probe(ConnectionId, Option<Frame>),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -106,7 +111,11 @@ pub struct Api {
     fetches: Fetches,
     lookups: Lookups,
     metadata: MetadataCache,
+    /// Of the image.
+    index: u64,
     gate: Gate,
+    /// The requests that go to their handlers once their clients are shown to be there.
+    probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     errands: Errands,
     groups: Inquiries,
 }
@@ -127,20 +136,23 @@ impl Api {
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
             metadata: MetadataCache::default(),
+            index: 0,
             gate: Gate::default(),
-            errands: Errands::default(),
+            probed: BTreeMap::new(),
+            errands: Errands::new(seed),
             groups: Inquiries::new(seed),
         }
     }
 
     pub fn handle_connected(&mut self, now: Now, connection: ConnectionId, origin: Origin) {
         let rights = self.logins.greet(now, connection, &origin);
-        self.connections.open(connection, origin, rights);
-        self.groups.coordinator.handle_connected(connection.0);
+        let opened = self.point(now.at);
+        self.connections.open(connection, origin, rights, opened);
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
+        self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
         self.fetches.forget(connection);
@@ -156,6 +168,11 @@ impl Api {
         self.lookups.forget(connection);
     }
 
+    /// Answers [`Output::Probe`].
+    pub fn handle_acknowledged(&mut self, connection: ConnectionId) {
+        self.connections.handle_acknowledged(connection);
+    }
+
     /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
     /// Its [delay](Self::delay) must have ended.
     pub fn handle_request(
@@ -165,8 +182,16 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = self.gate.leave(now.at, connection, request.is_followed);
+        let echo = self.gate.leave(connection);
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
+        let (mut probe, mut sender) = Default::default();
+        if !request.pipelines()
+            && let point = self.point(now.at)
+            && let Some(fence) = self.connections.fence(connection)
+        {
+            probe = fence.begin(point, &request, replicas.image().fences.forgotten());
+            sender = fence.sender(connection);
+        }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
                 .connections
@@ -176,15 +201,43 @@ impl Api {
         if !self.registered
             && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
         {
-            return request.handler.turn_away(self, Call { now, replicas, to });
+            return request.handler.turn_away(self, Call { now, replicas, to, sender });
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
-        match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
+        match probe {
+            Some(probe) => {
+                self.probed.insert(connection, (request.handler, to));
+                self.connections.probe(connection, probe);
+            }
+            None => self.run(request.handler, Call { now, replicas, to, sender }),
+        }
+    }
+
+    /// The connection's request, which has waited for a probe, goes on.
+    fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut Replicas) {
+        self.errands.handle_present(connection, present.index);
+        self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
+        if let Some((handler, mut to)) = self.probed.remove(&connection)
+            && let Some(fence) = self.connections.fence(connection)
+        {
+            to.present_at = present.index;
+            let sender = fence.sender(connection);
+            self.run(handler, Call { now, replicas, to, sender });
+        }
+    }
+
+    fn point(&mut self, at: Moment) -> Point {
+        Point { index: self.index, tick: self.groups.coordinator.tick(), at }
+    }
+
+    fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to, sender }: Call<'_>) {
+        let connection = to.connection;
+        match handler.refusal(&to.rights, replicas.image(), to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
-            None => request.handler.handle(self, Call { now, replicas, to }),
+            None => handler.handle(self, Call { now, replicas, to, sender }),
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.errands.answer_at_once(connection, replicas.image(), &mut self.connections);
@@ -195,11 +248,10 @@ impl Api {
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
         if request.pipelines() && !request.is_awaited_write() {
             self.connections.producer_debt(now, connection, request)
-        } else if request.deletes_offsets() && request.may_be_given_up {
-            LOOK_AGAIN_FOR_CLIENT
-        } else if self.registered {
-            let has_controller = self.quorum.controller.is_some();
-            self.gate.delay(now, connection, request.echo_need, has_controller, request.may_be_given_up)
+        } else if self.registered && request.awaits_echo() {
+            let arrived = self.point(now);
+            self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));
+            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some())
         } else {
             Duration::ZERO
         }
@@ -214,7 +266,7 @@ impl Api {
         self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
         self.propose_decoy_key();
         self.connections.throttles.handle_quotas(replicas.image().quotas());
-        self.registered = true;
+        (self.registered, self.index) = (true, replicas.image().index);
         self.gate.handle_image(replicas.image().index);
         self.metadata.invalidate(delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -266,6 +318,9 @@ impl Api {
         self.groups.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
+        while let Some((connection, present)) = self.connections.next_present(now.at) {
+            self.resume(now, connection, present, replicas);
+        }
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -285,6 +340,8 @@ impl Api {
                 self.logins.forget(connection);
                 self.fetches.forget(connection);
                 self.gate.forget(connection);
+                self.probed.remove(&connection);
+                self.groups.coordinator.handle_given_up(connection.0);
             }
             outputs.push(output);
         }

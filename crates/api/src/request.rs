@@ -24,8 +24,6 @@ pub struct Request {
     pub(crate) echo_need: EchoNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
-    /// Whether its client may have closed the connection unnoticed. The scheduler sets this too.
-    pub may_be_given_up: bool,
     memory: usize,
     decoded_memory: usize,
 }
@@ -64,7 +62,6 @@ impl Request {
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
                 is_followed: false,
-                may_be_given_up: false,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -78,7 +75,6 @@ impl Request {
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
             is_followed: false,
-            may_be_given_up: false,
         })
     }
 
@@ -142,7 +138,7 @@ impl Request {
     }
 
     /// Whether it does nothing without an echo, as is so of every change to the cluster.
-    pub fn requires_echo(&self) -> bool {
+    pub(crate) fn requires_echo(&self) -> bool {
         self.echo_need == EchoNeed::Required
     }
 }

@@ -1,5 +1,7 @@
 //! Bytes on their way to a socket.
 
+use std::ops::Range;
+
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
@@ -9,9 +11,38 @@ use smallvec::SmallVec;
 pub struct Frame {
     pieces: SmallVec<[Bytes; 2]>,
     len: usize,
+    prefix: Prefix,
+}
+
+/// How much of its length goes before a frame.
+#[derive(Clone, Copy, Debug, Default)]
+enum Prefix {
+    #[default]
+    Whole,
+    FirstByte,
+    Rest,
 }
 
 impl Frame {
+    /// Only the first byte of the next frame's length, which is zero for any under 16 MiB.
+    pub fn first_byte() -> Self {
+        Self { prefix: Prefix::FirstByte, ..Self::default() }
+    }
+
+    /// What is left to send after [`Self::first_byte`]. `None` if the frame is too long to begin with that.
+    pub fn after_first_byte(self) -> Option<Self> {
+        (self.len < 1 << 24).then_some(Self { prefix: Prefix::Rest, ..self })
+    }
+
+    /// Which of the four bytes of its length the transport is to add.
+    pub fn prefix_bytes(&self) -> Range<usize> {
+        match self.prefix {
+            Prefix::Whole => 0..4,
+            Prefix::FirstByte => 0..1,
+            Prefix::Rest => 1..4,
+        }
+    }
+
     pub fn push(&mut self, piece: Bytes) {
         self.len += piece.len();
         self.pieces.push(piece);

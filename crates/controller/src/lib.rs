@@ -40,7 +40,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
 use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, Warrants};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_warrant};
 use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
@@ -79,7 +79,6 @@ pub struct Controller {
     repair: Repair,
     floating: Floating,
     size_limit: SizeLimit,
-    warrants: Warrants,
     refill_at: Option<Moment>,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
@@ -101,7 +100,6 @@ impl Controller {
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
-            warrants: Warrants::new(now.at),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -238,14 +236,12 @@ impl Controller {
             && let Some((token, admin, warrant)) =
                 self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
-            if warrant.is_none() {
-                self.warrants.note_unasked(now.at, image, &admin);
-            }
             let admitted = warrant
-                .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
+                .as_ref()
+                .map_or(Ok(()), |warrant| check_warrant(now.at, image, warrant, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
             let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
-            let answer = admitted.and_then(|()| desk.answer(&mut draft, admin));
+            let answer = admitted.and_then(|()| desk.decide(&mut draft, admin, warrant.as_ref()));
             reassigned.extend(moved.filter(|_| answer.is_ok()));
             replies.push((token, answer));
             if !desk.deleted_acls.is_empty() {

@@ -88,6 +88,8 @@ pub enum Refusal {
     Loading,
     #[error("The coordinator has too many large answers and records under way. Ask again.")]
     Busy,
+    #[error("A later request has overtaken this one, which did nothing. Ask again.")]
+    Crossed,
     #[error("The group's id is empty or too long.")]
     InvalidGroupId,
     #[error("The group does not exist.")]

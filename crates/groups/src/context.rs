@@ -7,6 +7,7 @@ use shoal_base::{Account, ClusterTime, Moment, Now, earliest, encode};
 use shoal_metadata::Image;
 use shoal_replication::Replicas;
 
+use crate::fence::Fence;
 use crate::limits::Room;
 use crate::record::{Key, Unwritten};
 use crate::{Outcome, Ticket};
@@ -22,8 +23,6 @@ pub struct World<'a> {
     pub image: &'a Image,
     /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
-    /// Higher than the number of any connection that has been opened.
-    pub next_connection: u64,
     pub rng: &'a mut SmallRng,
     pub room: &'a mut Room,
 }
@@ -34,7 +33,6 @@ impl<'a> World<'a> {
         replicas: &Replicas,
         image: &'a Image,
         topics_version: u64,
-        next_connection: u64,
         rng: &'a mut SmallRng,
         room: &'a mut Room,
     ) -> Self {
@@ -46,7 +44,6 @@ impl<'a> World<'a> {
             wants_time_confirmed: false,
             image,
             topics_version,
-            next_connection,
             rng,
             room,
         }
@@ -67,6 +64,8 @@ pub struct Context<'a, 'w> {
     /// The bytes by which the group may grow.
     pub room: usize,
     pub turn: &'a mut Turn,
+    /// Of all the offsets that the shard does not have.
+    pub fence_of_absent: &'a mut Fence,
     /// When the group next wants a tick. Too early does no harm, so a heartbeat need not move it.
     pub alarm: Option<Moment>,
     /// Whether the members may have changed, so that the group must be weighed again.

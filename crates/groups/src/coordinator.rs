@@ -2,6 +2,7 @@
 //! answers, and drops it at the first doubt.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -14,12 +15,12 @@ use shoal_replication::{Replicas, Waiter};
 
 use crate::context::World;
 use crate::early_commits::EarlyCommits;
+use crate::fence::Fence;
 use crate::held::Held;
-use crate::late_commits::{Doubted, Fence};
 use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
-use crate::{Asked, Outcome, Refusal, TOPIC, Ticket, home_of};
+use crate::{Asked, Doubt, Outcome, Refusal, Sender, TOPIC, Tick, Ticket, home_of};
 
 /// Read in one poll, over all shards, so that loading never holds up producers for long.
 const LOAD_BYTES: Threshold<usize> = threshold!("groups: bytes loaded in a poll", 64 << 10, 128);
@@ -37,19 +38,21 @@ struct Seat {
     epoch: LeaderEpoch,
     /// The last term in which we led it before, in this run.
     former: Option<FormerTerm>,
-    /// The first connection that was opened after all that is being loaded had been written.
-    first_connection: u64,
+    /// All that is being loaded had been written by then.
+    load_began: Tick,
     stage: Stage,
     shard: Shard,
     held: Held,
     early_commits: EarlyCommits,
+    /// The questions that wait until their clients are shown to be there, by connection.
+    fenced: BTreeMap<u64, Vec<Asked<String>>>,
 }
 
 /// The connections of that time may still hold commits that were meant for it.
 #[derive(Clone, Copy)]
 struct FormerTerm {
     epoch: LeaderEpoch,
-    next_connection: u64,
+    ended: Tick,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,8 +71,9 @@ enum Stage {
 pub struct Coordinator {
     seats: BTreeMap<u32, Seat>,
     former_terms: BTreeMap<PartitionId, FormerTerm>,
-    next_connection: u64,
-    doubted: Doubted,
+    tick: Tick,
+    /// With the connections whose clients are in doubt.
+    doubts: Vec<(u64, Doubt)>,
     answers: VecDeque<(Ticket, Outcome)>,
     topics_version: u64,
     rng: SmallRng,
@@ -87,8 +91,8 @@ impl Coordinator {
         Self {
             seats,
             former_terms: BTreeMap::new(),
-            next_connection: 0,
-            doubted: Doubted::default(),
+            tick: Tick::default(),
+            doubts: Vec::new(),
             answers,
             topics_version: 0,
             rng,
@@ -106,7 +110,7 @@ impl Coordinator {
         let (image, ticket, group) = (replicas.image(), asked.ticket, asked.group);
         let seat = home_of(image, group).and_then(|id| self.seats.get_mut(&id.index));
         self.busy = true;
-        let shard = match seat {
+        let seat = match seat {
             _ if group.len() > LONGEST_ID => Err(Refusal::InvalidGroupId),
             Some(seat) if seat.is_loading(replicas) => {
                 if !seat.early_commits.keep(now.at, asked) {
@@ -114,7 +118,7 @@ impl Coordinator {
                 }
                 return 0;
             }
-            Some(seat) => seat.serving(replicas),
+            Some(seat) => seat.serving(replicas).map(drop).map(|()| seat),
             None => Err(Refusal::NotCoordinator),
         };
         let world = &mut World::new(
@@ -122,16 +126,11 @@ impl Coordinator {
             replicas,
             image,
             self.topics_version,
-            self.next_connection,
             &mut self.rng,
             &mut self.room,
         );
-        match shard {
-            Ok(shard) if shard.doubts(&asked) => {
-                self.doubted.keep(now.at, asked);
-                0
-            }
-            Ok(shard) => shard.handle(world, asked),
+        match seat {
+            Ok(seat) => seat.put(world, asked, &mut self.doubts),
             Err(refusal) => {
                 self.answers.push_back((ticket, Err(refusal)));
                 0
@@ -162,14 +161,34 @@ impl Coordinator {
         self.answers.pop_front()
     }
 
-    pub fn handle_connected(&mut self, connection: u64) {
-        self.next_connection = self.next_connection.max(connection + 1);
+    /// For each connection that opens, and for each request that may hold a question or be followed by one.
+    pub fn tick(&mut self) -> Tick {
+        self.tick.advance()
     }
 
-    /// The connection's client has hung up. A commit of its that still waits is dropped.
+    /// A question of this connection waits for [`Self::handle_present`].
+    pub fn next_doubt(&mut self) -> Option<(u64, Doubt)> {
+        self.doubts.pop()
+    }
+
+    /// The connection's client was still there after that tick.
+    pub fn handle_present(&mut self, now: Now, replicas: &Replicas, connection: u64, present: Tick) {
+        for Asked { ticket, account, sender, group, question } in self.take_fenced(connection) {
+            let sender = Sender { present, ..sender };
+            self.ask(now, replicas, Asked { ticket, account, sender, group: &group, question });
+        }
+    }
+
+    fn take_fenced(&mut self, connection: u64) -> Vec<Asked<String>> {
+        self.seats.values_mut().filter_map(|seat| seat.fenced.remove(&connection)).flatten().collect()
+    }
+
+    /// The connection's client has hung up. What it has asked and still waits is dropped.
     pub fn handle_given_up(&mut self, connection: u64) {
+        let fenced = self.take_fenced(connection);
+        mark!("groups: a late commit is dropped", if !fenced.is_empty());
         let early = self.seats.values_mut().filter_map(|seat| seat.early_commits.give_up(connection));
-        let tickets = early.chain(self.doubted.give_up(connection));
+        let tickets = early.chain(fenced.into_iter().map(|asked| asked.ticket));
         self.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
     }
 
@@ -183,9 +202,9 @@ impl Coordinator {
             && let Some(partition) = image.partition(id)
         {
             let (epoch, former) = (partition.epoch, self.former_terms.remove(&id));
-            let (first_connection, early_commits) = (self.next_connection, EarlyCommits::default());
-            let (stage, shard, held) = (Stage::Loading { next: 0 }, Shard::default(), Held::default());
-            let seat = Seat { id, epoch, former, first_connection, stage, shard, held, early_commits };
+            let (load_began, (held, early_commits, fenced)) = (self.tick.advance(), Default::default());
+            let (stage, shard) = (Stage::Loading { next: 0 }, Shard::new(load_began));
+            let seat = Seat { id, epoch, former, load_began, stage, shard, held, early_commits, fenced };
             if let Some(mut earlier) = self.seats.insert(id.index, seat) {
                 earlier.clear(&mut self.room, &mut self.answers);
             }
@@ -197,7 +216,7 @@ impl Coordinator {
         if let Some(seat) = self.seats.get_mut(&id.index).filter(|seat| seat.id == id) {
             seat.clear(&mut self.room, &mut self.answers);
             self.former_terms
-                .insert(id, FormerTerm { epoch: seat.epoch, next_connection: self.next_connection });
+                .insert(id, FormerTerm { epoch: seat.epoch, ended: self.tick.advance() });
             self.seats.remove(&id.index);
             self.busy = true;
         }
@@ -214,7 +233,7 @@ impl Coordinator {
         if succeeded {
             seat.held.open(waiter, &mut self.answers);
         } else {
-            seat.start_over(now, replicas, self.next_connection, &mut self.room, &mut self.answers);
+            seat.start_over(now, replicas, self.tick.advance(), &mut self.room, &mut self.answers);
             self.busy = true;
         }
     }
@@ -224,16 +243,12 @@ impl Coordinator {
         if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
             return;
         }
-        while let Some(Asked { ticket, account, group, question }) = self.doubted.take_due(now.at) {
-            self.ask(now, replicas, Asked { ticket, account, group: &group, question });
-        }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
         let world = &mut World::new(
             now,
             replicas,
             image,
             self.topics_version,
-            self.next_connection,
             &mut self.rng,
             &mut self.room,
         );
@@ -245,15 +260,11 @@ impl Coordinator {
             if seat.stage == Stage::Serving {
                 for asked in seat.early_commits.take_all() {
                     mark!("groups: a commit has waited for its coordinator to load");
-                    if seat.shard.doubts(&asked) {
-                        self.doubted.keep(now.at, asked);
-                    } else {
-                        seat.shard.handle(world, asked);
-                    }
+                    seat.put(world, asked, &mut self.doubts);
                 }
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
-                    seat.start_over(now, replicas, world.next_connection, world.room, &mut self.answers);
+                    seat.start_over(now, replicas, self.tick.advance(), world.room, &mut self.answers);
                 }
             }
         }
@@ -274,6 +285,24 @@ impl Coordinator {
 }
 
 impl Seat {
+    /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
+    fn put<Name: AsRef<str> + Into<String>>(
+        &mut self,
+        world: &mut World,
+        asked: Asked<Name>,
+        doubts: &mut Vec<(u64, Doubt)>,
+    ) -> usize {
+        let Some(doubt) = self.shard.doubt(world.image, &asked) else { return self.shard.handle(world, asked) };
+        // A deletion and a commit have crossed while the first of them waited, and a client is asked only once.
+        if doubt.changed > asked.sender.arrived {
+            self.shard.turn.answers.push((asked.ticket, Err(Refusal::Crossed)));
+        } else {
+            doubts.push((asked.sender.connection, doubt));
+            self.fenced.entry(asked.sender.connection).or_default().push(asked.into_owned());
+        }
+        0
+    }
+
     fn serving(&mut self, replicas: &Replicas) -> Result<&mut Shard, Refusal> {
         replicas.leading(self.id).map_err(|_| Refusal::NotCoordinator)?;
         if self.stage == Stage::Serving { Ok(&mut self.shard) } else { Err(Refusal::Loading) }
@@ -318,7 +347,7 @@ impl Seat {
     /// What was committed after our former term is later than all that was meant for that term.
     fn fence_of(&self, batch: &Batch) -> Fence {
         let overtaken = self.former.filter(|term| term.epoch < batch.header().leader_epoch());
-        Fence::new(overtaken.map_or(0, |term| term.next_connection), self.first_connection)
+        Fence::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default())
     }
 
     /// An append that commits shows that we still led, so only a turn without records needs a confirmation.
@@ -350,12 +379,12 @@ impl Seat {
         &mut self,
         now: Now,
         replicas: &Replicas,
-        next_connection: u64,
+        tick: Tick,
         room: &mut Room,
         answers: &mut VecDeque<(Ticket, Outcome)>,
     ) {
         self.clear(room, answers);
-        self.first_connection = next_connection;
+        (self.load_began, self.shard) = (tick, Shard::new(tick));
         mark!("groups: a coordinator starts over");
         let mib = replicas.leading(self.id).map_or(0, |leading| leading.log.bytes() >> 20);
         self.stage = Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 };
@@ -365,8 +394,8 @@ impl Seat {
         if self.stage == Stage::Serving {
             self.shard.give_back(room);
         }
-        let early = self.early_commits.take_all().map(|commit| commit.ticket);
-        let tickets = self.held.tickets().chain(self.shard.unanswered()).chain(early);
+        let waiting = self.early_commits.take_all().chain(mem::take(&mut self.fenced).into_values().flatten());
+        let tickets = self.held.tickets().chain(self.shard.unanswered()).chain(waiting.map(|asked| asked.ticket));
         answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
         (self.shard, self.held) = Default::default();
     }

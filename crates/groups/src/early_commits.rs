@@ -30,14 +30,12 @@ pub struct EarlyCommits {
 impl EarlyCommits {
     /// Returns whether the question now waits here. If not, the caller must refuse it.
     pub fn keep(&mut self, now: Moment, asked: Asked<&str>) -> bool {
-        let Asked { ticket, account, group, question } = asked;
-        let Question::Commit(.., positions) = &question else { return false };
+        let Question::Commit(.., positions) = &asked.question else { return false };
         let has_room =
             self.waiting.len() < MOST_COMMITS && self.partitions + positions.len() <= MOST_PARTITIONS;
         if has_room {
             self.partitions += positions.len();
-            let asked = Asked { ticket, account, group: group.to_owned(), question };
-            self.waiting.push_back(EarlyCommit { asked, until: now + LONGEST_WAIT });
+            self.waiting.push_back(EarlyCommit { asked: asked.into_owned(), until: now + LONGEST_WAIT });
         }
         has_room
     }
@@ -56,7 +54,7 @@ impl EarlyCommits {
     }
 
     pub fn give_up(&mut self, connection: u64) -> Option<Ticket> {
-        let at = self.waiting.iter().position(|commit| commit.asked.question.is_commit_over(connection))?;
+        let at = self.waiting.iter().position(|commit| commit.asked.sender.connection == connection)?;
         let asked = self.waiting.remove(at)?.asked;
         if let Question::Commit(.., positions) = &asked.question {
             self.partitions -= positions.len();

@@ -5,17 +5,18 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
+use shoal_metadata::Image;
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
 use crate::context::{Context, World};
-use crate::late_commits::Fence;
+use crate::fence::Fence;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
-use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
+use crate::{Answer, Caller, Description, Doubt, Sender, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
 
 /// Kept from when a group first has a member.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -56,13 +57,27 @@ impl Group {
         if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() }
     }
 
-    /// Whether it is a commit that a later one may have overtaken.
-    pub fn doubts(&self, question: &Question) -> bool {
-        matches!(question, Question::Commit(_, sender, positions) if self.offsets.doubts(*sender, positions))
+    /// `None` if the question may be decided at once, as any may that will change no offset.
+    pub fn doubt(&self, image: &Image, sender: Sender, question: &Question, absent: Fence) -> Option<Doubt> {
+        match question {
+            Question::Commit(caller, positions) => {
+                let doubt = self.offsets.doubt_commit(sender, positions, absent)?;
+                match caller.epoch {
+                    Some(_) => (!self.offsets.has_left(sender, positions)).then_some(doubt),
+                    None => (!self.has_members()).then_some(doubt),
+                }
+            }
+            Question::DeleteOffsets(partitions) => {
+                let (_, doomed) = self.used_and_unused(image, partitions)?;
+                self.offsets.doubt_deletion(sender, Some(&doomed))
+            }
+            Question::Delete if !self.has_members() => self.offsets.doubt_deletion(sender, None),
+            _ => None,
+        }
     }
 
-    pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, question: Question) {
-        if let Some(outcome) = self.decide(cx, ticket, question).transpose() {
+    pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, sender: Sender, question: Question) {
+        if let Some(outcome) = self.decide(cx, ticket, sender, question).transpose() {
             cx.answer(ticket, outcome);
         }
         self.forget_ended_silences(cx);
@@ -73,6 +88,7 @@ impl Group {
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
+        sender: Sender,
         question: Question,
     ) -> Result<Option<Answer>, Refusal> {
         let answer = match question {
@@ -88,9 +104,13 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
-            Question::Commit(caller, sender, positions) => {
+            Question::Commit(caller, positions) => {
                 self.check_committer(cx, &caller, &positions.keys().copied().collect())?;
-                self.offsets.commit(cx, sender, positions).map(|()| Answer::Done)
+                let is_member = caller.epoch.is_some();
+                if is_member && self.offsets.has_left(sender, &positions) {
+                    return Err(Refusal::NotCoordinator);
+                }
+                self.offsets.commit(cx, sender, is_member, positions).map(|()| Answer::Done)
             }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
@@ -99,10 +119,11 @@ impl Group {
                 Ok(Answer::Offsets(self.offsets.read(wanted.as_ref())))
             }
             _ if !self.exists() => Err(Refusal::UnknownGroup),
-            Question::DeleteOffsets(partitions) => self.delete_offsets(cx, partitions),
+            Question::DeleteOffsets(partitions) => self.delete_offsets(cx, sender, partitions),
             Question::Describe => Ok(Answer::Described(self.describe())),
             Question::Delete if self.has_members() => Err(Refusal::NotEmpty),
             Question::Delete => {
+                *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
                 self.delete(cx);
                 Ok(Answer::Done)
             }
@@ -240,13 +261,18 @@ impl Group {
         }
     }
 
-    fn delete_offsets(&mut self, cx: &mut Context, partitions: Partitions) -> Outcome {
+    /// `None` if there are members of which it is not known what they read.
+    fn used_and_unused(&self, image: &Image, partitions: &Partitions) -> Option<(Partitions, Partitions)> {
         let in_use: BTreeSet<TopicId> = match self.kind() {
-            Kind::Classic => self.classic.topics(cx.world.image).ok_or(Refusal::NotEmpty)?,
-            Kind::Consumer => self.consumer.topics(cx.world.image),
+            Kind::Classic => self.classic.topics(image)?,
+            Kind::Consumer => self.consumer.topics(image),
         };
-        let (kept, doomed): (Partitions, Partitions) =
-            partitions.iter().partition(|id| in_use.contains(&id.topic));
+        Some(partitions.iter().partition(|id| in_use.contains(&id.topic)))
+    }
+
+    fn delete_offsets(&mut self, cx: &mut Context, sender: Sender, partitions: Partitions) -> Outcome {
+        let (kept, doomed) = self.used_and_unused(cx.world.image, &partitions).ok_or(Refusal::NotEmpty)?;
+        *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
         self.offsets.delete_if(cx, |id, _| doomed.contains(&id));
         Ok(Answer::DeletedExcept(kept))
     }

@@ -1,16 +1,15 @@
 //! One group's committed offsets.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, PartitionId, or_default};
 
 use crate::context::Context;
-use crate::late_commits::Fence;
+use crate::fence::Fence;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Partitions, Position, Refusal, Sender};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -38,14 +37,32 @@ impl Offsets {
         self.bytes
     }
 
-    pub fn doubts(&self, sender: Sender, positions: &Committed) -> bool {
-        let is_doubted = |(id, new)| {
-            self.entries.get(id).is_some_and(|old: &Entry| old.fence.doubts(sender, &old.position, new))
+    /// `absent` is the fence of the offsets that are not there. Most of those were never deleted.
+    pub fn doubt_commit(&self, sender: Sender, positions: &Committed, absent: Fence) -> Option<Doubt> {
+        let doubt = |(id, new): (_, &Position)| match self.entries.get(id) {
+            Some(old) if old.fence.has_overtaken(sender) => None,
+            Some(old) => old.fence.doubt(sender, new.offset < old.position.offset).filter(|_| *new != old.position),
+            None => absent.doubt(sender, false).map(|doubt| Doubt { looks_late: false, ..doubt }),
         };
-        positions.iter().any(is_doubted)
+        positions.iter().filter_map(doubt).reduce(Doubt::and)
     }
 
-    pub fn commit(&mut self, cx: &mut Context, sender: Sender, positions: Committed) -> Result<(), Refusal> {
+    /// Of these offsets, or of all.
+    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+        let entries = self.entries.iter().filter(|(id, _)| doomed.is_none_or(|doomed| doomed.contains(id)));
+        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(Doubt::and)
+    }
+
+    /// Whether a member's commit came over a connection that the member has left.
+    pub fn has_left(&self, sender: Sender, positions: &Committed) -> bool {
+        let has_left = |(id, new): (_, &Position)| {
+            self.entries.get(id).is_some_and(|old| old.fence.has_left(sender) && *new != old.position)
+        };
+        positions.iter().any(has_left)
+    }
+
+    /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
+    pub fn commit(&mut self, cx: &mut Context, sender: Sender, is_member: bool, positions: Committed) -> Result<(), Refusal> {
         let growth = positions.iter().map(|(id, position)| {
             weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
         });
@@ -53,10 +70,11 @@ impl Offsets {
             return Err(Refusal::NoRoomForOffsets);
         }
         for (id, position) in positions {
-            let old = self.entries.get(&id);
-            let step = old.map_or(Ordering::Greater, |old| position.offset.cmp(&old.position.offset));
-            let fence =
-                old.map(|old| old.fence).unwrap_or_default().after(sender, step, cx.world.next_connection);
+            let fence = match self.entries.get(&id) {
+                Some(old) if old.fence.has_overtaken(sender) => continue,
+                Some(old) => old.fence.after_commit(sender, is_member),
+                None => cx.fence_of_absent.after_first_commit(sender, is_member),
+            };
             let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner, fence };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));

@@ -20,8 +20,16 @@ pub type Partitions = BTreeSet<PartitionId>;
 pub struct Asked<Name> {
     pub ticket: Ticket,
     pub account: Account,
+    pub sender: Sender,
     pub group: Name,
     pub question: Question,
+}
+
+impl<Name: Into<String>> Asked<Name> {
+    pub(crate) fn into_owned(self) -> Asked<String> {
+        let Self { ticket, account, sender, group, question } = self;
+        Asked { ticket, account, sender, group: group.into(), question }
+    }
 }
 
 #[derive(Debug)]
@@ -35,7 +43,7 @@ pub enum Question {
     /// The whole of the consumer protocol (KIP-848), in which the coordinator assigns them.
     Beat(Beat),
 
-    Commit(Caller, Sender, BTreeMap<PartitionId, Position>),
+    Commit(Caller, BTreeMap<PartitionId, Position>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
@@ -44,10 +52,6 @@ pub enum Question {
 }
 
 impl Question {
-    pub(crate) fn is_commit_over(&self, connection: u64) -> bool {
-        matches!(self, Self::Commit(_, sender, _) if sender.connection == connection)
-    }
-
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..))

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{Account, Batch, Moment, Threshold, earliest, threshold};
+use shoal_metadata::Image;
 use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
+use crate::fence::Fence;
 use crate::group::Group;
-use crate::late_commits::Fence;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
 use crate::record::read_key;
-use crate::{Answer, Asked, Ticket};
+use crate::{Answer, Asked, Doubt, Tick, Ticket};
 
 /// Time enough for the controller to confirm our settings.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -28,10 +29,17 @@ pub struct Shard {
     /// The next sweep is the second of a pair, and removes what the first found.
     sweeps_again: bool,
     bytes: usize,
+    /// Of all the offsets that it does not have, since any of them may have been deleted.
+    fence_of_absent: Fence,
     pub turn: Turn,
 }
 
 impl Shard {
+    /// One whose log is read from then on.
+    pub fn new(now: Tick) -> Self {
+        Self { fence_of_absent: Fence::against_all(now, Tick::default()), ..Self::default() }
+    }
+
     /// Fails on a record that this version cannot read. Skipping it could bring back an older offset.
     pub fn restore(&mut self, batch: &Batch, fence: Fence) -> Option<()> {
         let mut records = Records::of(batch).ok()?;
@@ -55,10 +63,10 @@ impl Shard {
 
     /// Returns the size of the answers and records that this made.
     pub fn handle(&mut self, world: &mut World, asked: Asked<impl AsRef<str>>) -> usize {
-        let Asked { ticket, account, group, question } = asked;
+        let Asked { ticket, account, sender, group, question } = asked;
         let (answers, written) = (self.turn.answers.len(), self.turn.records.bytes());
         let user = Some(account).filter(|_| question.founds_groups());
-        self.visit(world, group.as_ref(), user, |group, cx| group.handle(cx, ticket, question));
+        self.visit(world, group.as_ref(), user, |group, cx| group.handle(cx, ticket, sender, question));
         let new_answers = self.turn.answers[answers..].iter().flat_map(|(_, outcome)| outcome);
         new_answers.map(Answer::bytes).sum::<usize>() + self.turn.records.bytes() - written
     }
@@ -73,8 +81,9 @@ impl Shard {
         bytes
     }
 
-    pub fn doubts(&self, asked: &Asked<impl AsRef<str>>) -> bool {
-        self.groups.get(asked.group.as_ref()).is_some_and(|group| group.doubts(&asked.question))
+    pub fn doubt(&self, image: &Image, asked: &Asked<impl AsRef<str>>) -> Option<Doubt> {
+        let doubt = |group: &Group| group.doubt(image, asked.sender, &asked.question, self.fence_of_absent);
+        self.groups.get(asked.group.as_ref()).map_or_else(|| doubt(&Group::default()), doubt)
     }
 
     pub fn bytes_of(&self, group: &str) -> usize {
@@ -139,6 +148,7 @@ impl Shard {
             owner,
             room,
             turn: &mut self.turn,
+            fence_of_absent: &mut self.fence_of_absent,
             alarm: group.alarm,
             reshaped: false,
         };

@@ -16,7 +16,7 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FloatingIp, Lineage,
     LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
@@ -60,6 +60,8 @@ pub struct Image {
     /// at its very end, which older ones lack.
     #[serde(skip)]
     pub date_ms: Option<i64>,
+    #[serde(skip)]
+    pub fences: Fences,
 }
 
 impl Image {
@@ -375,6 +377,9 @@ impl Image {
             Record::LossRaised(event) => {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);
+            }
+            Record::Decided { index, author, subjects } => {
+                subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
             }
             Record::LossesAcknowledged(through) => self.losses.acknowledge(through),
         }

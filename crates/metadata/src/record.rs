@@ -11,7 +11,7 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
+    Acl, Author, SubjectId, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
     QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, TopicConfig, Unreadable,
 };
 
@@ -77,4 +77,10 @@ pub enum Record {
     DateRenewed(i64),
     /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
     BrokerGone(BrokerId),
+    /// An admin request has decided these, even if it left them as they were.
+    Decided {
+        index: u64,
+        author: Author,
+        subjects: Vec<SubjectId>,
+    },
 }

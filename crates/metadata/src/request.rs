@@ -15,7 +15,7 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
     Refusals, Registration, SetAside, Skip, Standing, Unreadable,
 };
 
@@ -282,11 +282,19 @@ pub struct Refusal {
     pub kind: RefusalKind,
     /// One sentence for a person, which says what to do.
     pub message: String,
+    pub fenced: Option<Box<Fenced>>,
 }
 
 impl Refusal {
     pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), fenced: None }
+    }
+}
+
+impl From<Fenced> for Refusal {
+    fn from(fenced: Fenced) -> Self {
+        let message = "This request may be older than a change that it would undo, so it did nothing; send it again.";
+        Self { fenced: Some(Box::new(fenced)), ..Self::new(RefusalKind::Fenced, message) }
     }
 }
 
@@ -311,6 +319,7 @@ pub enum RefusalKind {
     NameHeld,
     ForbiddenOnTopic,
     ForbiddenOnCluster,
+    Fenced,
 }
 
 /// The metadata quorum as one broker sees it.

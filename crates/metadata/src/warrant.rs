@@ -1,29 +1,38 @@
 //! What an admin request brings to the controller, so that it is neither obeyed too late nor for one who has lost the right.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::Moment;
 
-use crate::{Admin, Image, Operation, ResourceKind};
+use crate::{Admin, Author, Image, Operation, ResourceKind};
 
 /// The moment of an echo, by the clock of the controller that gave it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Issued {
     pub term: u64,
     pub at: Moment,
-    /// How long the request had then waited at its broker, if that was long enough for a client to give up. A broker that
-    /// is cut off from the controller may not have heard of that either.
-    pub held_for: Duration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warrant {
-    /// The request had been sent before this, and its broker saw the client still waiting after it.
+    /// The request had been sent before this.
     pub issued: Issued,
+    pub author: Author,
+    /// Its client was still on this connection after the decisions up to this index had been made.
+    pub present_at: u64,
     /// `None` is one whom no ACL binds.
     pub caller: Option<Caller>,
+}
+
+/// A request that was not carried out, because it would undo what another connection has decided. See [`Fences`](crate::Fences).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced {
+    pub admin: Admin,
+    /// Of the latest such decision.
+    pub index: u64,
+    /// If it would delete a topic or its records, where another connection last deleted a topic of that name. Otherwise zero.
+    pub namesake_deleted_at: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub enum DataInput {
     ClientRequest(ConnectionId, api::Request),
     /// It has hung up on its unanswered request, and what it sent behind that is still being read.
     ClientGaveUp(ConnectionId),
+    /// Answers [`DataOutput::Probe`].
+    ClientAcknowledged(ConnectionId),
     ClientGone(ConnectionId),
     /// `dialed` is `None` if the peer called us.
     LinkUp {
@@ -55,6 +57,8 @@ pub enum DataOutput {
     Welcome(ConnectionId, String),
     /// It is over its quota, so none of its requests should be read until then.
     Mute(ConnectionId, Moment),
+    /// See [`api::Output::Probe`].
+    Probe(ConnectionId, Option<Frame>),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -117,6 +121,7 @@ impl DataPlane {
                 api.handle_request(now, connection, request, replicas)
             }
             DataInput::ClientGaveUp(connection) => api.handle_given_up(connection),
+            DataInput::ClientAcknowledged(connection) => api.handle_acknowledged(connection),
             DataInput::ClientGone(connection) => api.handle_gone(connection),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
@@ -205,6 +210,7 @@ impl DataPlane {
             api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
+            api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin, warrant } => {
                 DataOutput::Control(FromData::Admin(token, admin, warrant))

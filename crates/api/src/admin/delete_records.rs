@@ -58,6 +58,8 @@ impl Handler for DeleteRecordsRequest {
                 let is_deposed = led.is_some_and(|(id, epoch)| epoch_of(image, id) != epoch);
                 result.error_code = match outcomes.take() {
                     Ok(()) if is_deposed => ErrorCode::NotLeaderOrFollower.code(),
+                    // On this clients send a fenced request again.
+                    Err(Failure { code: ErrorCode::NotController, .. }) => ErrorCode::NotLeaderOrFollower.code(),
                     outcome => outcome.code(),
                 };
                 if result.error_code != 0 {

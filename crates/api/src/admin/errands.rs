@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use shoal_base::{Account, Moment, Now, Shares};
-use shoal_metadata::{Acl, Admin, Done, Image, NewPartitions, Reply, Topic, Warrant};
+use shoal_metadata::{Acl, Admin, Author, Done, Fenced, Image, NewPartitions, Reply, Topic, Warrant};
 use shoal_wire::{Encodable, ErrorCode};
 
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
+use crate::fence::Probe;
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
@@ -41,6 +44,9 @@ type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
 
 struct Errand {
     account: Account,
+    warrant: Option<Warrant>,
+    /// The steps that the controller has fenced, by token. They are sent again if the client is shown to be there.
+    fenced: Vec<(u64, Fenced)>,
     /// A step that the controller has not answered shows a time-out.
     outcomes: Vec<Result<(), Failure>>,
     deleted_acls: Vec<Acl>,
@@ -58,6 +64,8 @@ struct Errand {
 
 #[derive(Default)]
 pub(crate) struct Errands {
+    /// Tells the connections of this run from those of all others.
+    salt: u64,
     errands: BTreeMap<ConnectionId, Errand>,
     /// Whose errand each unanswered token is part of.
     tokens: BTreeMap<u64, ConnectionId>,
@@ -69,12 +77,18 @@ pub(crate) struct Errands {
     first_uses: BTreeMap<u64, Arc<str>>,
     /// Errands that the controller has answered in full.
     answered: Vec<ConnectionId>,
+    /// The same, if it has fenced some of their steps.
+    fenced: Vec<ConnectionId>,
     alarms: Alarms,
     holds: Alarms,
     unsent: Vec<Output>,
 }
 
 impl Errands {
+    pub fn new(seed: u64) -> Self {
+        Self { salt: SmallRng::seed_from_u64(seed).random(), ..Self::default() }
+    }
+
     /// Asks the controller for the steps that have not already failed, and then responds.
     pub fn run<R: Encodable>(
         &mut self,
@@ -84,7 +98,8 @@ impl Errands {
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
         refuse_repeats(&mut steps);
-        let warrant = to.echo.map(|issued| Warrant { issued, caller: to.rights.caller() });
+        let author = Author(self.salt ^ to.connection.0);
+        let warrant = to.echo.map(|issued| Warrant { issued, author, present_at: to.present_at, caller: to.rights.caller() });
         if warrant.is_none() {
             // Refusals too were worked out from an image that may be old.
             steps.fill(Err(unconfirmed()));
@@ -114,6 +129,8 @@ impl Errands {
             connection,
             Errand {
                 account,
+                warrant,
+                fenced: Vec::new(),
                 outcomes,
                 deleted_acls: Vec::new(),
                 first_token,
@@ -168,11 +185,12 @@ impl Errands {
         self.memory.set_users(image.access().most_users());
     }
 
-    pub fn handle_reply(&mut self, token: u64, reply: Reply) {
+    pub fn handle_reply(&mut self, token: u64, mut reply: Reply) {
         self.first_uses.remove(&token);
         let Some(connection) = self.tokens.remove(&token) else { return };
         let errand = self.errands.get_mut(&connection).expect("an errand takes its tokens with it");
         self.steps.change(errand.account, 1, 0);
+        errand.fenced.extend(reply.as_mut().err().and_then(|refusal| Some((token, *refusal.fenced.take()?))));
         errand.outcomes[(token - errand.first_token) as usize] = reply
             .map(|Done { index, deleted_acls }| {
                 errand.index = errand.index.max(index);
@@ -186,7 +204,33 @@ impl Errands {
         let errand = self.errands.get_mut(&connection).expect("an errand takes its hold with it");
         errand.unanswered -= 1;
         if errand.unanswered == 0 {
-            self.answered.push(connection);
+            if errand.fenced.is_empty() { &mut self.answered } else { &mut self.fenced }.push(connection);
+        }
+    }
+
+    /// The connection's client was still there after the decisions up to this index.
+    pub fn handle_present(&mut self, connection: ConnectionId, present_at: u64) {
+        let Some(errand) = self.errands.get_mut(&connection) else { return };
+        self.steps.change(errand.account, 0, errand.fenced.len());
+        errand.unanswered += errand.fenced.len();
+        errand.fenced.sort_by_key(|&(token, _)| token);
+        for (token, fenced) in errand.fenced.drain(..) {
+            errand.outcomes[(token - errand.first_token) as usize] = Err(timed_out());
+            self.tokens.insert(token, connection);
+            let warrant = errand.warrant.clone().map(|warrant| Warrant { present_at, ..warrant });
+            self.unsent.push(Output::Admin { token, admin: fenced.admin, warrant });
+        }
+    }
+
+    /// Probes the client for the errand's fenced steps, or else lets their refusals stand.
+    fn review_fenced(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
+        let fenced = self.errands[&connection].fenced.iter();
+        let probes: Option<Vec<_>> = connections
+            .fence(connection)
+            .and_then(|fence| fenced.map(|(_, step)| fence.probe_for_change(now, step)).collect());
+        match probes.into_iter().flatten().reduce(Probe::and) {
+            Some(probe) => connections.probe(connection, probe),
+            None => self.answered.push(connection),
         }
     }
 
@@ -200,6 +244,9 @@ impl Errands {
         outputs.append(&mut self.unsent);
         while let Some(connection) = self.holds.take_due(now.at) {
             self.count_answer(connection);
+        }
+        while let Some(connection) = self.fenced.pop() {
+            self.review_fenced(now.at, connection, connections);
         }
         self.finish(image, connections, |it| it.next_visible(image).or_else(|| it.alarms.take_due(now.at)));
     }
@@ -230,7 +277,11 @@ impl Errands {
                 }
             }
             let outcomes = Outcomes { steps: errand.outcomes.into_iter(), deleted_acls: errand.deleted_acls };
+            connections.cancel_probe(connection);
             (errand.finish)(image, outcomes, connections);
+            if !errand.fenced.is_empty() && connections.fence(connection).is_some_and(|it| it.has_backlog()) {
+                connections.hang_up(connection, "the requests behind a fenced one may be as old");
+            }
         }
     }
 

@@ -104,7 +104,7 @@ impl Inquiries {
             };
             match part.and_then(allowed) {
                 Ok((group, question)) => {
-                    let asked = Asked { ticket, account, group, question };
+                    let asked = Asked { ticket, account, sender: call.sender, group, question };
                     let bytes = self.coordinator.ask(call.now, call.replicas, asked);
                     inquiry.bytes += bytes;
                     self.bytes += bytes;
@@ -147,6 +147,12 @@ impl Inquiries {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
         self.coordinator.poll(now, replicas);
+        while let Some((connection, doubt)) = self.coordinator.next_doubt() {
+            let connection = ConnectionId(connection);
+            if let Some(probe) = connections.fence(connection).map(|fence| fence.probe_for_offsets(doubt)) {
+                connections.probe(connection, probe);
+            }
+        }
         self.take_answers();
         while self.bytes_left > 0
             && let Some(key) = self.complete.pop_front()

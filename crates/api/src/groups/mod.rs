@@ -91,7 +91,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::NotCoordinator => ErrorCode::NotCoordinator,
-            Refusal::Loading | Refusal::Busy => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::Loading | Refusal::Busy | Refusal::Crossed => ErrorCode::CoordinatorLoadInProgress,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,
             Refusal::NotEmpty => ErrorCode::NonEmptyGroup,

@@ -1,7 +1,7 @@
 //! OffsetCommit. It is answered once the offsets are synced on every in-sync replica, like any write.
 
 use shoal_base::PartitionId;
-use shoal_groups::{Committed, LONGEST_NOTE, Position, Question, Sender};
+use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
 use shoal_metadata::{Operation, Topic};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -11,14 +11,14 @@ use shoal_wire::messages::offset_commit_response::{
 use shoal_wire::messages::{OffsetCommitRequest, OffsetCommitResponse};
 
 use super::inquiries::partition_code;
-use super::{Signed, caller, owned};
+use super::{caller, owned};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
-impl Handler for Signed<OffsetCommitRequest> {
+impl Handler for OffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Signed { client, request } = *self;
+        let request = *self;
         let (mut positions, mut errors) = (Committed::new(), Vec::new());
         for asked in &request.topics {
             let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
@@ -30,10 +30,9 @@ impl Handler for Signed<OffsetCommitRequest> {
         let caller =
             caller(&request.member_id, &request.group_instance_id, request.generation_id_or_member_epoch);
         let OffsetCommitRequest { group_id, topics, .. } = request;
-        let sender = Sender::new(call.to.connection.0, &caller, &client);
         api.groups.ask_one(
             call,
-            Ok((&group_id, Question::Commit(caller, sender, positions))),
+            Ok((&group_id, Question::Commit(caller, positions))),
             |_, answer| {
                 let mut errors = errors.into_iter();
                 let topics = topics.into_iter().map(|topic| {

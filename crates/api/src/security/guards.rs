@@ -56,7 +56,7 @@ passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequ
 
 // These go through `Inquiries`, which lets no question reach a group without the right that it needs.
 passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
-passed!(Signed<ConsumerGroupHeartbeatRequest>, Signed<OffsetCommitRequest>);
+passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest);
 passed!(OffsetFetchRequest, OffsetDeleteRequest);
 passed!(ListGroupsRequest, DescribeGroupsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest);
 

@@ -28,6 +28,10 @@ pub struct Cluster {
     pub asked: VecDeque<(u64, Admin)>,
     pub password_checks: VecDeque<PasswordCheck>,
     pub closed: Vec<ConnectionId>,
+    /// The clients that have closed their sockets, of which their brokers have not heard.
+    pub gone: Vec<ConnectionId>,
+    /// How many have been sent as probes.
+    pub first_bytes: usize,
     in_flight: VecDeque<(LinkId, usize, Bytes)>,
     links: Vec<[usize; 2]>,
     replies: BTreeMap<ConnectionId, VecDeque<Frame>>,
@@ -91,6 +95,8 @@ impl Cluster {
             asked,
             password_checks,
             closed,
+            gone: Vec::new(),
+            first_bytes: 0,
             in_flight,
             links,
             replies,
@@ -192,6 +198,12 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::Close(connection) => self.closed.push(connection),
+                Output::Probe(connection, frame) => {
+                    self.first_bytes += usize::from(frame.is_some());
+                    if frame.is_none() || !self.gone.contains(&connection) {
+                        self.brokers[me].api.handle_acknowledged(connection);
+                    }
+                }
                 Output::Welcome(..) | Output::Mute(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin, .. } => self.asked.push_back((token, admin)),

@@ -29,10 +29,14 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
             Admin::CreateTopic { partitions: NewPartitions::Assigned(lists), .. } => placing(lists.len()),
             Admin::AddPartitions { total, .. } => placing(*total as usize),
             Admin::Drain { .. } => image.partition_count(),
-            Admin::DeleteAcls(_) => image.access().acls().count(),
-            Admin::Rehearse(admin) => 2 * image.brokers().count() + effort(image, admin, false),
+            Admin::DeleteAcls(_) => 2 * image.access().acls().count(),
+            Admin::Rehearse(admin) => of_rehearsal(image, admin),
             _ => 0,
         }
+}
+
+pub fn of_rehearsal(image: &Image, admin: &Admin) -> usize {
+    2 * image.brokers().count() + effort(image, admin, false)
 }
 
 /// How long further requests wait after this much effort. It is about twice what the effort takes.

@@ -8,6 +8,7 @@ mod partitions;
 pub(crate) mod queue;
 mod quotas;
 mod size_limit;
+mod subjects;
 mod topics;
 mod warrants;
 
@@ -15,11 +16,12 @@ use std::net::IpAddr;
 
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
-use shoal_metadata::{Acl, Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
+use shoal_metadata::{Acl, Admin, Author, Warrant, Image, Partition, Record, Refusal, RefusalKind, Topic};
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::size_limit::SizeLimit;
-pub use self::warrants::Warrants;
+use self::subjects::Subjects;
+pub use self::warrants::check_warrant;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
@@ -68,7 +70,30 @@ impl<'a> Desk<'a> {
         }
     }
 
-    pub fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
+    /// Unless the request is fenced, answers it, and fences what would undo it. Only a broker's own has no warrant.
+    pub fn decide(&mut self, draft: &mut Draft, admin: Admin, warrant: Option<&Warrant>) -> Answer {
+        let subjects = Subjects::of(draft.image(), &admin);
+        if let Some(fenced) = warrant.and_then(|warrant| subjects.fence(draft.image(), warrant, &admin))
+            && self.would_change_anything(draft, &admin)
+        {
+            return Err(fenced.into());
+        }
+        self.answer(draft, admin)?;
+        if !subjects.decided.is_empty() {
+            let (index, author) = (draft.image().index + 1, warrant.map_or(Author::BROKERS, |it| it.author));
+            draft.push(Record::Decided { index, author, subjects: subjects.decided });
+        }
+        Ok(())
+    }
+
+    fn would_change_anything(&mut self, draft: &Draft, admin: &Admin) -> bool {
+        self.effort += effort::of_rehearsal(draft.image(), admin);
+        draft.rehearse(|draft| {
+            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).is_ok() && draft.len() > 0
+        })
+    }
+
+    fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
         self.effort += effort::effort(draft.image(), &admin, self.layout.is_some());
         if matches!(admin, Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. }) {
             self.layout = None;

@@ -13,7 +13,6 @@ use shoal_base::Moment;
 
 use super::driver::{Incoming, Socket};
 use super::light::Allowance;
-use super::presence::Presence;
 use super::tenants::TenantId;
 
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
@@ -75,7 +74,8 @@ pub struct Connection<S> {
     pub lingers: bool,
     /// Nobody is left to hear the answers.
     pub is_abandoned: bool,
-    pub presence: Presence,
+    /// Since when its request has waited for the client's kernel to acknowledge all that was sent.
+    pub probed_at: Option<Moment>,
     /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
@@ -104,7 +104,7 @@ impl<S: Socket> Connection<S> {
             last_cost: super::SMALL_REQUEST,
             lingers: false,
             is_abandoned: false,
-            presence: Presence::new(now),
+            probed_at: None,
             requests: 0,
             awaits_writes: false,
             muted_until: now,
@@ -164,8 +164,7 @@ impl<S: Socket> Connection<S> {
     }
 
     /// Takes over what was next in the socket.
-    pub fn hold(&mut self, now: Moment, incoming: Incoming) {
-        self.presence.note_request(now);
+    pub fn hold(&mut self, incoming: Incoming) {
         if let Incoming::Request(request) = &incoming {
             (self.last_cost, self.awaits_writes) =
                 (request.memory(), request.is_awaited_write() || request.awaits_echo());
@@ -184,9 +183,8 @@ impl<S: Socket> Connection<S> {
     }
 
     /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.
-    pub fn end(&mut self, now: Moment) -> Option<(usize, Moment)> {
-        self.presence.note_answer(now);
-        self.lingers = false;
+    pub fn end(&mut self) -> Option<(usize, Moment)> {
+        (self.lingers, self.probed_at) = (false, None);
         if self.alone.take().is_some() {
             return None;
         }

@@ -70,6 +70,8 @@ pub trait Driver<S> {
     fn handle(&mut self, id: ConnectionId, request: Request);
     /// Has the request that went in alone answered at once, with nothing, since its client has hung up.
     fn give_up(&mut self, id: ConnectionId);
+    /// Ends a [probe](super::Scheduler::probe).
+    fn acknowledge(&mut self, id: ConnectionId);
     /// The scheduler has closed the connection, and the data plane must be told.
     fn disconnect(&mut self, id: ConnectionId, socket: S, why: io::Error);
     /// Ends a visit to this socket.

@@ -19,7 +19,7 @@ mod eviction;
 mod fair_queue;
 mod light;
 mod parsing;
-mod presence;
+mod probes;
 mod room;
 mod tenants;
 #[cfg(test)]
@@ -106,6 +106,8 @@ pub struct Scheduler<S> {
     strangers: Strangers<ConnectionId>,
     queues: Queues,
     timers: BTreeSet<(Moment, Timer)>,
+    /// When to look next whether each probe has been acknowledged.
+    probes: BTreeSet<(Moment, ConnectionId)>,
     closing: Vec<ConnectionId>,
     /// Those whose client has hung up on a request that may yet be answered in this turn.
     lingering: Vec<ConnectionId>,
@@ -137,6 +139,7 @@ impl<S: Socket> Scheduler<S> {
             strangers: Strangers::default(),
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
+            probes: BTreeSet::new(),
             closing: Vec::new(),
             lingering: Vec::new(),
             abandoned: Vec::new(),
@@ -214,7 +217,7 @@ impl<S: Socket> Scheduler<S> {
     /// The connection's oldest request has its answer, which `send` gives to the socket.
     pub fn handle_reply(&mut self, now: Moment, id: ConnectionId, send: impl FnOnce(&mut S)) {
         let Some(&slot) = self.slots.get(&id) else { return };
-        if let Some((cost, since)) = self.connections[slot].end(now) {
+        if let Some((cost, since)) = self.connections[slot].end() {
             self.room.handle_answer(now, cost, now - since);
         }
         send(&mut self.connections[slot].socket);
@@ -261,6 +264,7 @@ impl<S: Socket> Scheduler<S> {
         earliest([
             self.is_behind().then_some(self.rest_until),
             self.timers.first().map(|&(until, _)| until),
+            self.probes.first().map(|&(at, _)| at),
             self.room.window.deadline(self.room.in_flight),
         ])
     }

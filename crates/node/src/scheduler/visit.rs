@@ -55,6 +55,7 @@ impl<S: Socket> Scheduler<S> {
             self.disconnect(id, ErrorKind::UnexpectedEof.into(), driver);
         }
         self.abandoned.drain(..).for_each(|id| driver.give_up(id));
+        self.look_for_acknowledgements(now, driver);
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
@@ -120,8 +121,6 @@ impl<S: Socket> Scheduler<S> {
             {
                 Some(Incoming::Request(mut request)) => {
                     request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
-                    request.may_be_given_up = (request.requires_echo() || request.deletes_offsets())
-                        && connection.presence.is_in_doubt(now, &connection.socket);
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };
                     let connection = &mut self.connections[key.slot];
@@ -145,7 +144,7 @@ impl<S: Socket> Scheduler<S> {
                     return Ok(());
                 }
                 None => match driver.take(&mut connection.socket, is_stranger)? {
-                    Some(incoming) => connection.hold(now, incoming),
+                    Some(incoming) => connection.hold(incoming),
                     None if has_read || !connection.socket.has_input() => return Ok(()),
                     None => {
                         has_read = true;

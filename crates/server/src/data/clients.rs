@@ -186,6 +186,13 @@ impl Clients {
         });
     }
 
+    pub fn probe(&mut self, now: Moment, id: ConnectionId, frame: Option<Frame>) {
+        self.scheduler.probe(now, id, |client| {
+            frame.into_iter().for_each(|frame| client.connection.send(frame));
+            self.unflushed.extend(client.must_be_listed().then_some(id));
+        });
+    }
+
     pub fn flush(&mut self, now: Moment) {
         for id in self.unflushed.drain(..) {
             self.scheduler.update(now, id, |client| client.flush(now));
@@ -276,6 +283,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
 
     fn give_up(&mut self, id: ConnectionId) {
         self.plane.handle(self.now, DataInput::ClientGaveUp(id));
+    }
+
+    fn acknowledge(&mut self, id: ConnectionId) {
+        self.plane.handle(self.now, DataInput::ClientAcknowledged(id));
     }
 
     fn disconnect(&mut self, id: ConnectionId, client: Client, why: io::Error) {

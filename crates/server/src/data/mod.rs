@@ -246,6 +246,7 @@ impl DataLoop {
             DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame),
             DataOutput::Welcome(client, user) => self.clients.scheduler.welcome(now, client, user),
             DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
+            DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame),
             DataOutput::Close(client) => self.clients.close(now, client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),

@@ -44,7 +44,7 @@ impl Outbox {
     pub fn push_frame(&mut self, frame: Frame) {
         let (start, len_before) = (self.queued, self.len);
         while self.large_frames.pop_front_if(|frame| frame.end <= start - len_before as u64).is_some() {}
-        self.copy(&length_prefix(frame.len()));
+        self.copy(&length_prefix(frame.len())[frame.prefix_bytes()]);
         frame.into_pieces().for_each(|piece| self.push(piece));
         self.queued += (self.len - len_before) as u64;
         if self.len - len_before >= COPY_BELOW_BYTES {

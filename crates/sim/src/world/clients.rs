@@ -16,6 +16,7 @@ use shoal_node::{
     Scheduler, Tenant,
 };
 
+use super::streams::Segment;
 use super::{Plane, Socket, World};
 use crate::check::{Shares, Wait};
 use crate::dice::micros;
@@ -42,6 +43,8 @@ pub struct Port {
     unread: VecDeque<Bytes>,
     read: VecDeque<Bytes>,
     has_hung_up: bool,
+    /// The probes that the client has yet to acknowledge.
+    probes: usize,
     is_lent: bool,
     moved_at: Moment,
     is_flooder: bool,
@@ -82,7 +85,7 @@ impl shoal_node::Socket for Port {
     }
 
     fn is_acknowledged(&self) -> bool {
-        !self.is_lent
+        !self.is_lent && self.probes == 0
     }
 
     fn unwritten_bytes(&self) -> usize {
@@ -173,6 +176,10 @@ impl Driver<Port> for Visitor<'_> {
 
     fn give_up(&mut self, id: ConnectionId) {
         self.plane.handle(self.now, DataInput::ClientGaveUp(id));
+    }
+
+    fn acknowledge(&mut self, id: ConnectionId) {
+        self.plane.handle(self.now, DataInput::ClientAcknowledged(id));
     }
 
     fn disconnect(&mut self, id: ConnectionId, port: Port, why: io::Error) {
@@ -274,6 +281,18 @@ impl World {
         if !answer.is_empty() {
             self.write(Socket::numbered(id.0), answer);
         }
+    }
+
+    /// Without new bytes, the kernel may have acknowledged the last answer while its client was still there.
+    pub(super) fn probe(&mut self, host: BrokerId, id: ConnectionId, has_new_bytes: bool) {
+        self.with_clients(host, |clients, now| clients.scheduler.probe(now, id, |port| port.probes += 1));
+        self.send_segment(Socket::numbered(id.0), Segment::Probe { has_new_bytes });
+    }
+
+    pub(super) fn receive_acknowledgement(&mut self, host: BrokerId, socket: Socket) {
+        self.with_clients(host, |clients, now| {
+            clients.scheduler.update(now, ConnectionId(socket.number()), |port| port.probes -= 1)
+        });
     }
 
     pub(super) fn mute(&mut self, host: BrokerId, id: ConnectionId, until: Moment) {

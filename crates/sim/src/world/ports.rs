@@ -27,7 +27,17 @@ pub enum Owner {
         answers: VecDeque<Bytes>,
         reader: Option<TaskId>,
         closed: bool,
+        interest: Interest,
     },
+}
+
+/// A client can give up a connection whose requests and close the network has yet to deliver.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Interest {
+    Waits,
+    HasGivenUp,
+    /// Bytes have come since, which its kernel does not acknowledge. Its resets are lost.
+    HasMissedBytes,
 }
 
 impl Owner {
@@ -38,7 +48,7 @@ impl Owner {
 
 impl World {
     pub fn connect_client(&mut self, to: BrokerId, flooder: Option<Tenant>) -> Socket {
-        let owner = Owner::Client { answers: VecDeque::new(), reader: None, closed: false };
+        let owner = Owner::Client { answers: VecDeque::new(), reader: None, closed: false, interest: Interest::Waits };
         let socket = self.open_stream(None, to, owner);
         self.streams.end(socket.other()).expect("it has just been opened").flooder = flooder;
         socket
@@ -46,12 +56,19 @@ impl World {
 
     /// `Some(None)` once the broker has closed the connection. On `None` the reader will be woken.
     pub fn read_answer(&mut self, socket: Socket, task: TaskId) -> Option<Option<Bytes>> {
-        let Owner::Client { answers, reader, closed } = &mut self.streams.end(socket)?.owner else {
+        let Owner::Client { answers, reader, closed, .. } = &mut self.streams.end(socket)?.owner else {
             return None;
         };
         let outcome = answers.pop_front().map(Some).or(closed.then_some(None));
         *reader = outcome.is_none().then_some(task);
         outcome
+    }
+
+    /// The client closes its socket now, but what is written from here on stands for what it had sent before.
+    pub fn give_up(&mut self, socket: Socket) {
+        if let Some(Owner::Client { interest, .. }) = self.streams.end(socket).map(|end| &mut end.owner) {
+            *interest = Interest::HasGivenUp;
+        }
     }
 
     pub(super) fn dial(&mut self, from: BrokerId, to: BrokerId) {
@@ -74,8 +91,15 @@ impl World {
         let link = LinkId(socket.number());
         let closes = matches!(segment, Segment::Close);
         let input = match (&mut end.owner, end.host, segment) {
-            (Owner::Client { answers, reader, closed }, _, segment) => {
+            (Owner::Client { answers, reader, closed, interest }, _, segment) => {
+                let has_bytes = matches!(segment, Segment::Data(_) | Segment::Probe { has_new_bytes: true });
+                if has_bytes && *interest == Interest::HasGivenUp {
+                    *interest = Interest::HasMissedBytes;
+                }
                 match segment {
+                    Segment::Probe { .. } if *interest != Interest::HasMissedBytes => {
+                        return self.send_segment(socket, Segment::Acknowledgement);
+                    }
                     Segment::Data(answer) if !*closed => answers.push_back(answer),
                     _ => *closed |= closes,
                 }
@@ -93,6 +117,9 @@ impl World {
             (Owner::Link, _, Segment::Close) => DataInput::LinkDown(link),
             (Owner::Server, Some(host), Segment::Data(frame)) => {
                 return self.receive_request(host, socket, Some(frame));
+            }
+            (Owner::Server, Some(host), Segment::Acknowledgement) => {
+                return self.receive_acknowledgement(host, socket);
             }
             (Owner::Server, Some(host), Segment::Close) => {
                 self.abandon(socket);

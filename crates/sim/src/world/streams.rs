@@ -46,6 +46,9 @@ pub enum Segment {
     Open,
     Accepted,
     Data(Bytes),
+    /// A broker waits for a client's kernel to acknowledge all that came before this, and its new bytes if it has any.
+    Probe { has_new_bytes: bool },
+    Acknowledgement,
     Close,
 }
 

@@ -206,6 +206,7 @@ impl World {
                     self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
                 }
                 DataOutput::Reply(connection, frame) => self.reply(broker, connection, frame),
+                DataOutput::Probe(connection, frame) => self.probe(broker, connection, frame.is_some()),
                 DataOutput::Mute(connection, until) => self.mute(broker, connection, until),
                 DataOutput::Welcome(connection, user) => self.welcome(broker, connection, user),
                 DataOutput::CheckPassword(check) => {

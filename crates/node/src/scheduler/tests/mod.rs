@@ -90,6 +90,7 @@ impl Socket for Pipe {
 struct Turn {
     handled: Vec<(ConnectionId, usize)>,
     given_up: Vec<ConnectionId>,
+    acknowledged: Vec<ConnectionId>,
     closed: Vec<ConnectionId>,
     took: Duration,
     /// How many of the requests have been paid for.
@@ -122,8 +123,8 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
-    fn delay(&mut self, _: ConnectionId, request: &Request) -> Duration {
-        ms(request.may_be_given_up.into())
+    fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
+        Duration::ZERO
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {
@@ -132,6 +133,10 @@ impl Driver<Pipe> for Turn {
 
     fn give_up(&mut self, id: ConnectionId) {
         self.given_up.push(id);
+    }
+
+    fn acknowledge(&mut self, id: ConnectionId) {
+        self.acknowledged.push(id);
     }
 
     fn disconnect(&mut self, id: ConnectionId, pipe: Pipe, why: io::Error) {

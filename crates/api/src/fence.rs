@@ -1,0 +1,188 @@
+//! What a broker knows of the age of a connection's requests, and how it finds out whether their client is still there.
+//!
+//! A client that gives a request up closes its connection, and may then ask for the opposite over another. The request can
+//! still arrive, and the close can be lost. So the controller and the coordinators fence a request that would undo a change
+//! from after its client was last *present*, which at first is when the connection opened.
+//!
+//! Most fenced requests are innocent, and many clients hand any error to the application. So the broker *probes*: it sends the
+//! first byte of the answer, and waits until the client's kernel has acknowledged that. A closed socket never does. If the
+//! last answer was given after the change, its acknowledgement does as well. No clock has a part in this.
+//!
+//! A socket can also outlive its client's interest, as a proxy's does. Only against that do durations count here, and a wrong
+//! one costs an innocent client a wait or a retry. `journal/late-requests.md` has the designs that lost.
+
+use std::time::Duration;
+
+use shoal_base::{Moment, mark};
+use shoal_groups::{Doubt, Sender, Tick};
+use shoal_metadata::Fenced;
+use shoal_wire::messages::ApiKey;
+
+use crate::security::is_for_strangers;
+use crate::{ConnectionId, Request};
+
+/// Our image may lag, so a request that is younger than this can seem to precede a change that its client has seen confirmed.
+const YOUTH: Duration = Duration::from_secs(1);
+/// TCP sends a lost close again once the request before it is acknowledged, which takes a round trip and up to 40 ms.
+const CHANGE_AWAITS_CLOSE: Duration = Duration::from_millis(200);
+const COMMIT_AWAITS_CLOSE: Duration = Duration::from_millis(500);
+
+/// A moment of this broker's run, by each order that fences go by.
+#[derive(Clone, Copy)]
+pub(crate) struct Point {
+    /// Of the metadata.
+    pub index: u64,
+    pub tick: Tick,
+    pub at: Moment,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Probe {
+    /// The client was present after this, once all that we have sent is acknowledged.
+    shows: Point,
+    pub sends_first_byte: bool,
+    /// Until then a close may still come.
+    pub ends_after: Moment,
+}
+
+/// Writes pass it by, and count neither as requests nor as answers here.
+pub(crate) struct Fence {
+    opened: Tick,
+    pub present: Point,
+    /// When the last request went in, and the one before it.
+    last: Point,
+    previous: Point,
+    /// Since when the last request has been here, or may have been, behind others. A connection is opened for its first one.
+    waits_since: Point,
+    /// When the silence began that it has ended. It may have spent all of that in the network.
+    quiet_since: Point,
+    /// Whether the next request has arrived, or may have.
+    has_next: bool,
+    /// Whether it has brought more than a handshake.
+    is_used: bool,
+    last_key: Option<ApiKey>,
+    pub probe: Option<Probe>,
+    /// An answer has only one first byte.
+    has_spent_byte: bool,
+}
+
+impl Fence {
+    pub fn new(now: Point) -> Self {
+        Self {
+            opened: now.tick,
+            present: now,
+            last: now,
+            previous: now,
+            waits_since: now,
+            quiet_since: now,
+            has_next: false,
+            is_used: false,
+            last_key: None,
+            probe: None,
+            has_spent_byte: false,
+        }
+    }
+
+    /// The next request is here, though it may have to wait.
+    pub fn note_arrival(&mut self, now: Point) {
+        if !std::mem::replace(&mut self.has_next, true) {
+            (self.quiet_since, self.waits_since) = (self.last, if self.is_used { now } else { self.last });
+        }
+    }
+
+    /// The request goes in. Returns the probe that must come before its handler, if any. Decisions up to `forgotten` fence nothing.
+    pub fn begin(&mut self, now: Point, request: &Request, forgotten: u64) -> Option<Probe> {
+        self.note_arrival(now);
+        let (key, was_behind) = (request.header.key, self.waits_since.tick < self.last.tick);
+        let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
+        (self.previous, self.last, self.has_next) = (self.last, now, request.is_followed);
+        self.has_spent_byte = false;
+        self.is_used |= !is_for_strangers(key);
+
+        // Records leave no fence, and these would take the ones that were written since their client gave up.
+        let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
+        let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
+        let needs_probe = is_beyond_fences
+            || deletes_records && !was_behind && self.ends_silence()
+            || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
+        // Only a request that followed a silence can have been given up after the last answer was acknowledged.
+        let needs_new_byte = !was_behind || self.previous.index < forgotten;
+        needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO))
+    }
+
+    /// What to do about a step that the controller has fenced. `None` means that it is refused.
+    pub fn probe_for_change(&self, now: Moment, fenced: &Fenced) -> Option<Probe> {
+        let precedes = |since: Point, index| since.index < index && now - since.at >= YOUTH;
+        let needs_new_byte = self.previous.index < fenced.index;
+        if precedes(self.waits_since, fenced.index)
+            || precedes(self.quiet_since, fenced.namesake_deleted_at)
+            || needs_new_byte && self.has_spent_byte
+        {
+            mark!("api: a fenced change is refused");
+            return None;
+        }
+        mark!("api: a fenced change waits for its client");
+        let looks_late = self.quiet_since.index < fenced.index && self.ends_silence();
+        let shows = Point { index: self.last.index.max(fenced.index), ..self.last };
+        Some(self.probe(needs_new_byte.then_some(shows), CHANGE_AWAITS_CLOSE * u32::from(looks_late)))
+    }
+
+    pub fn probe_for_offsets(&self, doubt: Doubt) -> Probe {
+        let needs_new_byte = self.previous.tick < doubt.changed;
+        self.probe(needs_new_byte.then_some(self.last), COMMIT_AWAITS_CLOSE * u32::from(doubt.looks_late))
+    }
+
+    /// Whether more requests lay behind the last one when it went in.
+    pub fn has_backlog(&self) -> bool {
+        self.has_next
+    }
+
+    pub fn sender(&self, connection: ConnectionId) -> Sender {
+        Sender {
+            connection: connection.0,
+            opened: self.opened,
+            quiet_since: self.quiet_since.tick,
+            spoke: self.previous.tick,
+            arrived: self.last.tick,
+            present: self.present.tick,
+        }
+    }
+
+    fn ends_silence(&self) -> bool {
+        self.last.at - self.quiet_since.at >= YOUTH
+    }
+
+    /// Without a new byte, and what that would show, it goes by the answer to the previous request.
+    fn probe(&self, new_byte: Option<Point>, awaits_close: Duration) -> Probe {
+        let (shows, sends_first_byte) = (new_byte.unwrap_or(self.previous), new_byte.is_some());
+        Probe { shows, sends_first_byte, ends_after: self.last.at + awaits_close }
+    }
+
+    pub fn add_probe(&mut self, probe: Probe) {
+        self.has_spent_byte |= probe.sends_first_byte;
+        self.probe = Some(self.probe.map_or(probe, |other| other.and(probe)));
+    }
+
+    /// Ends the probe, which has succeeded.
+    pub fn note_present(&mut self) -> Option<Point> {
+        self.present = self.present.and(self.probe.take()?.shows);
+        Some(self.present)
+    }
+}
+
+impl Point {
+    fn and(self, other: Self) -> Self {
+        Self { index: self.index.max(other.index), tick: self.tick.max(other.tick), at: self.at.max(other.at) }
+    }
+}
+
+impl Probe {
+    /// One that does for both parts of a request.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            shows: self.shows.and(other.shows),
+            sends_first_byte: self.sends_first_byte || other.sends_first_byte,
+            ends_after: self.ends_after.max(other.ends_after),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What each admin request decides, and which decisions it would undo. See [`Fences`](shoal_metadata::Fences).
+//!
+//! Requests whose order makes no difference have no subject in common, so that they cost each other nothing.
+
+use crc_fast::CrcAlgorithm::Crc64Nvme;
+use serde::Serialize;
+use shoal_base::{BrokerId, PartitionId, TopicId, encode};
+use shoal_metadata::{
+    Acl, AclFilter, Admin, ConfigKey, Fenced, Image, NameFilter, Operation, QuotaEntity, QuotaKey, Settings, SubjectId,
+    TopicConfig, Warrant,
+};
+
+/// Their hashes are on record, so new kinds go at the end.
+#[derive(Serialize)]
+enum Subject<'a> {
+    Setting(&'a str),
+    Config(TopicId, &'a str),
+    CreatedTopic(&'a str),
+    DeletedTopic(&'a str),
+    Replicas(PartitionId),
+    Draining(BrokerId),
+    User(&'a str),
+    Quota(&'a QuotaEntity, QuotaKey),
+    CreatedAcl(&'a Acl),
+    /// `None` stands for any. It also fences the ACLs that were not there to be deleted.
+    DeletedAcls { principal: Option<&'a str>, name: Option<&'a str>, operation: Option<Operation> },
+}
+
+impl Subject<'_> {
+    fn id(self) -> SubjectId {
+        SubjectId(crc_fast::checksum(Crc64Nvme, &encode(&self)))
+    }
+}
+
+#[derive(Default)]
+pub struct Subjects {
+    pub decided: Vec<SubjectId>,
+    undone: Vec<SubjectId>,
+    /// The deletion of an earlier topic, for which a request that deletes may have been meant.
+    namesake: Option<SubjectId>,
+}
+
+impl Subjects {
+    pub fn of(image: &Image, admin: &Admin) -> Self {
+        use Subject::*;
+        let topic_name = topic_of(admin).and_then(|id| image.topic(id)).map(|topic| topic.name.as_str());
+        let deletion = topic_name.map(|name| DeletedTopic(name).id());
+        let mut subjects = match admin {
+            Admin::ConfigureCluster { changes, replace } => {
+                Self::overwritten(keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting))
+            }
+            Admin::ConfigureTopic { topic, changes, replace } => {
+                let named = keys(TopicConfig::KEYS, |name| *replace || changes.contains_key(name));
+                Self::overwritten(named.map(|name| Config(*topic, name)))
+            }
+            Admin::EditTopicLists { topic, changes, edits } => {
+                let named =
+                    keys(TopicConfig::KEYS, |name| changes.contains_key(name) || edits.contains_key(name));
+                Self::overwritten(named.map(|name| Config(*topic, name)))
+            }
+            Admin::Reassign { partition, .. } => Self::overwritten([Replicas(*partition)]),
+            Admin::Drain { broker, .. } => Self::overwritten([Draining(*broker)]),
+            Admin::SetCredential { user, .. } => Self::overwritten([User(user)]),
+            Admin::ChangeQuotas { entity, changes } => Self::overwritten(changes.keys().map(|&key| Quota(entity, key))),
+            Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
+            Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() },
+            Admin::DeleteRecords { .. } => Self { namesake: deletion, ..Self::default() },
+            Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),
+            Admin::DeleteAcls(filter) => {
+                let doomed = image.access().acls().filter(|acl| filter.matches(acl));
+                Self::opposed(deletion_by(filter), doomed.map(|acl| CreatedAcl(&acl).id()))
+            }
+            _ => Self::default(),
+        };
+        subjects.undone.extend(topic_name.map(|name| CreatedTopic(name).id()));
+        subjects
+    }
+
+    /// `None` unless another connection has decided any of them since the request's client was last present.
+    pub fn fence(&self, image: &Image, warrant: &Warrant, admin: &Admin) -> Option<Fenced> {
+        let decided_at = |&subject| image.fences.against(warrant.author, subject);
+        let index = self.undone.iter().map(decided_at).max().filter(|&index| index > warrant.present_at)?;
+        Some(Fenced { admin: admin.clone(), index, namesake_deleted_at: self.namesake.as_ref().map_or(0, decided_at) })
+    }
+
+    fn overwritten<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> Self {
+        let decided = Vec::from_iter(subjects.into_iter().map(Subject::id));
+        Self { undone: decided.clone(), decided, namesake: None }
+    }
+
+    fn opposed(decided: Subject, undone: impl IntoIterator<Item = SubjectId>) -> Self {
+        Self { decided: vec![decided.id()], undone: Vec::from_iter(undone), namesake: None }
+    }
+}
+
+/// Clients name a topic, so this may be a newer one than was meant.
+fn topic_of(admin: &Admin) -> Option<TopicId> {
+    match admin {
+        Admin::DeleteTopic(topic)
+        | Admin::AddPartitions { topic, .. }
+        | Admin::ConfigureTopic { topic, .. }
+        | Admin::EditTopicLists { topic, .. } => Some(*topic),
+        Admin::DeleteRecords { partition, .. }
+        | Admin::Reassign { partition, .. }
+        | Admin::ElectUnvouched(partition, _) => Some(partition.topic),
+        _ => None,
+    }
+}
+
+fn keys<T>(all: &[ConfigKey<T>], is_changed: impl Fn(&str) -> bool) -> impl Iterator<Item = &'static str> {
+    all.iter().map(|key| key.name).filter(move |name| is_changed(name))
+}
+
+fn deletion_by(filter: &AclFilter) -> Subject<'_> {
+    let name = filter.name.as_deref().filter(|_| filter.name_filter != NameFilter::Bearing);
+    Subject::DeletedAcls { principal: filter.principal.as_deref(), name, operation: filter.operation }
+}
+
+/// A filter may have named each of the three fields, or left it open.
+fn deletions_that_cover(acl: &Acl) -> impl Iterator<Item = SubjectId> {
+    (0..8).map(|named| {
+        let principal = (named & 1 != 0).then_some(acl.principal.as_str());
+        let name = (named & 2 != 0).then_some(acl.name.as_str());
+        Subject::DeletedAcls { principal, name, operation: (named & 4 != 0).then_some(acl.rule.operation) }.id()
+    })
+}

@@ -1,0 +1,100 @@
+//! A commit or a deletion that its client has given up may still arrive, after others have changed the same offsets.
+//!
+//! So each offset has a fence, against the connections whose clients have not been present since it last changed. A fenced
+//! request waits until its client is shown to be there. Order is told by [`Tick`]s, and lives in memory only, since
+//! connections do not outlast their broker's run.
+
+/// Counts what arrives at one broker: connections, requests and elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tick(u64);
+
+impl Tick {
+    pub(crate) fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
+/// The connection over which a question came. Its ticks are in rising order, but for `present`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sender {
+    pub connection: u64,
+    pub opened: Tick,
+    /// The question was sent after this, if its client waits for one answer before it sends more.
+    pub quiet_since: Tick,
+    /// When the request before it went in.
+    pub spoke: Tick,
+    pub arrived: Tick,
+    /// Its client was still on the connection after this.
+    pub present: Tick,
+}
+
+/// What must be shown before a question is decided.
+#[derive(Clone, Copy, Debug)]
+pub struct Doubt {
+    /// That its client was present after this.
+    pub changed: Tick,
+    /// It looks given up, so that a proxy, which is present in its client's place, should have time to pass a close on.
+    pub looks_late: bool,
+}
+
+impl Doubt {
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self { changed: self.changed.max(other.changed), looks_late: self.looks_late || other.looks_late }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Fence {
+    /// When the last change arrived. For one that was read from the log, when the reading began.
+    changed: Tick,
+    /// The only connection that it does not fence, if any.
+    author: Option<Tick>,
+    is_by_member: bool,
+    /// When the commits last moved: to a connection that was opened then, or to another coordinator.
+    moved: Tick,
+}
+
+impl Fence {
+    /// For a change whose author is not known.
+    pub fn against_all(changed: Tick, moved: Tick) -> Self {
+        Self { changed, moved, ..Self::default() }
+    }
+
+    /// For a request that would change the offset. `goes_back` says that it would lower or delete it.
+    pub fn doubt(&self, sender: Sender, goes_back: bool) -> Option<Doubt> {
+        let undoes_outsider = goes_back && !self.is_by_member && self.changed > sender.quiet_since;
+        let looks_late = undoes_outsider || self.moved > sender.quiet_since && !self.is_by_member;
+        self.holds_against(sender).then_some(Doubt { changed: self.changed, looks_late })
+    }
+
+    /// A member uses one connection at a time. This one has been silent since before the commits moved, so it was left.
+    pub fn has_left(&self, sender: Sender) -> bool {
+        self.holds_against(sender) && self.moved > sender.spoke
+    }
+
+    /// Whether the last change arrived after the request, which was waiting for its client then.
+    pub fn has_overtaken(&self, sender: Sender) -> bool {
+        self.changed > sender.arrived
+    }
+
+    /// After a commit. One that was fenced, and passed only because it changed nothing, does not let its connection through.
+    pub fn after_commit(self, sender: Sender, is_by_member: bool) -> Self {
+        let author = (!self.holds_against(sender)).then_some(sender.opened);
+        Self { changed: sender.arrived, author, is_by_member, moved: self.moved.max(sender.opened) }
+    }
+
+    /// The fence of the offsets that a shard does not have, after some more were deleted.
+    pub fn after_deletion(self, sender: Sender) -> Self {
+        Self::against_all(self.changed.max(sender.arrived), self.moved.max(sender.opened))
+    }
+
+    /// What a new offset takes over from the fence of those that the shard does not have.
+    pub fn after_first_commit(self, sender: Sender, is_by_member: bool) -> Self {
+        Self { moved: self.moved, ..self.after_commit(sender, is_by_member) }
+    }
+
+    fn holds_against(&self, sender: Sender) -> bool {
+        self.changed > sender.present && self.author != Some(sender.opened)
+    }
+}
