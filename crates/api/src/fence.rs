@@ -172,7 +172,11 @@ impl Fence {
 
 impl Point {
     fn and(self, other: Self) -> Self {
-        Self { index: self.index.max(other.index), tick: self.tick.max(other.tick), at: self.at.max(other.at) }
+        Self {
+            index: self.index.max(other.index),
+            tick: self.tick.max(other.tick),
+            at: self.at.max(other.at),
+        }
     }
 }
 

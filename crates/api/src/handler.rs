@@ -1,7 +1,6 @@
 //! What every API implements, and what it is given to work with.
 
 use shoal_base::Now;
-use shoal_groups::Sender;
 use shoal_replication::Replicas;
 
 use crate::Api;
@@ -34,6 +33,4 @@ pub(crate) struct Call<'a> {
     pub now: Now,
     pub replicas: &'a mut Replicas,
     pub to: Responder,
-    /// For the questions that it puts to groups.
-    pub sender: Sender,
 }

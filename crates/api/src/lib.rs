@@ -184,13 +184,13 @@ impl Api {
     ) {
         let echo = self.gate.leave(connection);
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
-        let (mut probe, mut sender) = Default::default();
+        let mut probe = None;
         if !request.pipelines()
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
             probe = fence.begin(point, &request, replicas.image().fences.forgotten());
-            sender = fence.sender(connection);
+            self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
@@ -201,7 +201,7 @@ impl Api {
         if !self.registered
             && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
         {
-            return request.handler.turn_away(self, Call { now, replicas, to, sender });
+            return request.handler.turn_away(self, Call { now, replicas, to });
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {
@@ -212,7 +212,7 @@ impl Api {
                 self.probed.insert(connection, (request.handler, to));
                 self.connections.probe(connection, probe);
             }
-            None => self.run(request.handler, Call { now, replicas, to, sender }),
+            None => self.run(request.handler, Call { now, replicas, to }),
         }
     }
 
@@ -224,8 +224,8 @@ impl Api {
             && let Some(fence) = self.connections.fence(connection)
         {
             to.present_at = present.index;
-            let sender = fence.sender(connection);
-            self.run(handler, Call { now, replicas, to, sender });
+            self.groups.sender = fence.sender(connection);
+            self.run(handler, Call { now, replicas, to });
         }
     }
 
@@ -233,11 +233,11 @@ impl Api {
         Point { index: self.index, tick: self.groups.coordinator.tick(), at }
     }
 
-    fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to, sender }: Call<'_>) {
+    fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to }: Call<'_>) {
         let connection = to.connection;
         match handler.refusal(&to.rights, replicas.image(), to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
-            None => handler.handle(self, Call { now, replicas, to, sender }),
+            None => handler.handle(self, Call { now, replicas, to }),
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.errands.answer_at_once(connection, replicas.image(), &mut self.connections);

@@ -262,7 +262,9 @@ impl<'a> Cluster<'a> {
                     self.answers.insert(connection.0, frame.to_bytes());
                     self.tell_data(broker, DataInput::ClientGone(connection));
                 }
-                DataOutput::Probe(connection, _) => self.tell_data(broker, DataInput::ClientAcknowledged(connection)),
+                DataOutput::Probe(connection, _) => {
+                    self.tell_data(broker, DataInput::ClientAcknowledged(connection))
+                }
                 DataOutput::Listen
                 | DataOutput::Welcome(..)
                 | DataOutput::Mute(..)

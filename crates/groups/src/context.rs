@@ -37,16 +37,7 @@ impl<'a> World<'a> {
         room: &'a mut Room,
     ) -> Self {
         let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
-        Self {
-            now,
-            time,
-            confirmed_time,
-            wants_time_confirmed: false,
-            image,
-            topics_version,
-            rng,
-            room,
-        }
+        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng, room }
     }
 }
 

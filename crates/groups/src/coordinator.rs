@@ -2,7 +2,6 @@
 //! answers, and drops it at the first doubt.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -16,6 +15,7 @@ use shoal_replication::{Replicas, Waiter};
 use crate::context::World;
 use crate::early_commits::EarlyCommits;
 use crate::fence::Fence;
+use crate::fenced::Fenced;
 use crate::held::Held;
 use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
@@ -44,8 +44,7 @@ struct Seat {
     shard: Shard,
     held: Held,
     early_commits: EarlyCommits,
-    /// The questions that wait until their clients are shown to be there, by connection.
-    fenced: BTreeMap<u64, Vec<Asked<String>>>,
+    fenced: Fenced,
 }
 
 /// The connections of that time may still hold commits that were meant for it.
@@ -121,14 +120,7 @@ impl Coordinator {
             Some(seat) => seat.serving(replicas).map(drop).map(|()| seat),
             None => Err(Refusal::NotCoordinator),
         };
-        let world = &mut World::new(
-            now,
-            replicas,
-            image,
-            self.topics_version,
-            &mut self.rng,
-            &mut self.room,
-        );
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
         match seat {
             Ok(seat) => seat.put(world, asked, &mut self.doubts),
             Err(refusal) => {
@@ -180,7 +172,7 @@ impl Coordinator {
     }
 
     fn take_fenced(&mut self, connection: u64) -> Vec<Asked<String>> {
-        self.seats.values_mut().filter_map(|seat| seat.fenced.remove(&connection)).flatten().collect()
+        self.seats.values_mut().flat_map(|seat| seat.fenced.take(connection)).collect()
     }
 
     /// The connection's client has hung up. What it has asked and still waits is dropped.
@@ -215,8 +207,7 @@ impl Coordinator {
     pub fn handle_deposed(&mut self, id: PartitionId) {
         if let Some(seat) = self.seats.get_mut(&id.index).filter(|seat| seat.id == id) {
             seat.clear(&mut self.room, &mut self.answers);
-            self.former_terms
-                .insert(id, FormerTerm { epoch: seat.epoch, ended: self.tick.advance() });
+            self.former_terms.insert(id, FormerTerm { epoch: seat.epoch, ended: self.tick.advance() });
             self.seats.remove(&id.index);
             self.busy = true;
         }
@@ -244,14 +235,7 @@ impl Coordinator {
             return;
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
-        let world = &mut World::new(
-            now,
-            replicas,
-            image,
-            self.topics_version,
-            &mut self.rng,
-            &mut self.room,
-        );
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
             while let Some(ticket) = seat.early_commits.take_overdue(now.at) {
@@ -275,7 +259,7 @@ impl Coordinator {
         mark!("groups: loading takes several polls", if allowance == 0);
         self.deadline = match allowance {
             0 => Some(now.at),
-            _ => earliest(self.seats.values().map(Seat::deadline).chain([self.doubted.deadline()])),
+            _ => earliest(self.seats.values().map(Seat::deadline)),
         };
     }
 
@@ -292,13 +276,14 @@ impl Seat {
         asked: Asked<Name>,
         doubts: &mut Vec<(u64, Doubt)>,
     ) -> usize {
-        let Some(doubt) = self.shard.doubt(world.image, &asked) else { return self.shard.handle(world, asked) };
+        let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));
+        let Some(doubt) = found.reduce(Doubt::and) else { return self.shard.handle(world, asked) };
         // A deletion and a commit have crossed while the first of them waited, and a client is asked only once.
         if doubt.changed > asked.sender.arrived {
             self.shard.turn.answers.push((asked.ticket, Err(Refusal::Crossed)));
         } else {
             doubts.push((asked.sender.connection, doubt));
-            self.fenced.entry(asked.sender.connection).or_default().push(asked.into_owned());
+            self.fenced.keep(asked.into_owned());
         }
         0
     }
@@ -394,8 +379,9 @@ impl Seat {
         if self.stage == Stage::Serving {
             self.shard.give_back(room);
         }
-        let waiting = self.early_commits.take_all().chain(mem::take(&mut self.fenced).into_values().flatten());
-        let tickets = self.held.tickets().chain(self.shard.unanswered()).chain(waiting.map(|asked| asked.ticket));
+        let waiting = self.early_commits.take_all().chain(self.fenced.take_all());
+        let tickets =
+            self.held.tickets().chain(self.shard.unanswered()).chain(waiting.map(|asked| asked.ticket));
         answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
         (self.shard, self.held) = Default::default();
     }

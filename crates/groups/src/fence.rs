@@ -15,7 +15,7 @@ impl Tick {
     }
 }
 
-/// The connection over which a question came. Its ticks are in rising order, but for `present`.
+/// The connection over which a question came.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sender {
     pub connection: u64,
@@ -25,7 +25,7 @@ pub struct Sender {
     /// When the request before it went in.
     pub spoke: Tick,
     pub arrived: Tick,
-    /// Its client was still on the connection after this.
+    /// Its client was still on the connection after this. It is no later than `arrived`.
     pub present: Tick,
 }
 
@@ -86,12 +86,18 @@ impl Fence {
 
     /// The fence of the offsets that a shard does not have, after some more were deleted.
     pub fn after_deletion(self, sender: Sender) -> Self {
-        Self::against_all(self.changed.max(sender.arrived), self.moved.max(sender.opened))
+        self.along_with(Self::against_all(sender.arrived, sender.opened))
     }
 
-    /// What a new offset takes over from the fence of those that the shard does not have.
+    /// One that holds wherever either does.
+    pub fn along_with(self, other: Self) -> Self {
+        Self::against_all(self.changed.max(other.changed), self.moved.max(other.moved))
+    }
+
+    /// The same for the fence of the offsets that a shard does not have. An outsider's first commit has moved from nowhere.
     pub fn after_first_commit(self, sender: Sender, is_by_member: bool) -> Self {
-        Self { moved: self.moved, ..self.after_commit(sender, is_by_member) }
+        let after = self.after_commit(sender, is_by_member);
+        if is_by_member { after } else { Self { moved: self.moved, ..after } }
     }
 
     fn holds_against(&self, sender: Sender) -> bool {

@@ -16,7 +16,9 @@ use crate::offsets::{Entry, Offsets};
 use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
-use crate::{Answer, Caller, Description, Doubt, Sender, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
+use crate::{
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary, Ticket,
+};
 
 /// Kept from when a group first has a member.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -58,7 +60,13 @@ impl Group {
     }
 
     /// `None` if the question may be decided at once, as any may that will change no offset.
-    pub fn doubt(&self, image: &Image, sender: Sender, question: &Question, absent: Fence) -> Option<Doubt> {
+    pub fn doubt(
+        &mut self,
+        image: &Image,
+        sender: Sender,
+        question: &Question,
+        absent: Fence,
+    ) -> Option<Doubt> {
         match question {
             Question::Commit(caller, positions) => {
                 let doubt = self.offsets.doubt_commit(sender, positions, absent)?;
@@ -262,7 +270,11 @@ impl Group {
     }
 
     /// `None` if there are members of which it is not known what they read.
-    fn used_and_unused(&self, image: &Image, partitions: &Partitions) -> Option<(Partitions, Partitions)> {
+    fn used_and_unused(
+        &mut self,
+        image: &Image,
+        partitions: &Partitions,
+    ) -> Option<(Partitions, Partitions)> {
         let in_use: BTreeSet<TopicId> = match self.kind() {
             Kind::Classic => self.classic.topics(image)?,
             Kind::Consumer => self.consumer.topics(image),

@@ -18,6 +18,7 @@ mod coordinator;
 mod early_commits;
 mod epoch;
 mod fence;
+mod fenced;
 mod group;
 mod held;
 mod limits;

@@ -41,7 +41,9 @@ impl Offsets {
     pub fn doubt_commit(&self, sender: Sender, positions: &Committed, absent: Fence) -> Option<Doubt> {
         let doubt = |(id, new): (_, &Position)| match self.entries.get(id) {
             Some(old) if old.fence.has_overtaken(sender) => None,
-            Some(old) => old.fence.doubt(sender, new.offset < old.position.offset).filter(|_| *new != old.position),
+            Some(old) => {
+                old.fence.doubt(sender, new.offset < old.position.offset).filter(|_| *new != old.position)
+            }
             None => absent.doubt(sender, false).map(|doubt| Doubt { looks_late: false, ..doubt }),
         };
         positions.iter().filter_map(doubt).reduce(Doubt::and)
@@ -62,7 +64,13 @@ impl Offsets {
     }
 
     /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
-    pub fn commit(&mut self, cx: &mut Context, sender: Sender, is_member: bool, positions: Committed) -> Result<(), Refusal> {
+    pub fn commit(
+        &mut self,
+        cx: &mut Context,
+        sender: Sender,
+        is_member: bool,
+        positions: Committed,
+    ) -> Result<(), Refusal> {
         let growth = positions.iter().map(|(id, position)| {
             weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
         });
@@ -93,6 +101,7 @@ impl Offsets {
     pub fn delete_if(&mut self, cx: &mut Context, mut doomed: impl FnMut(PartitionId, &mut Entry) -> bool) {
         for (id, entry) in self.entries.extract_if(.., |&id, entry| doomed(id, entry)) {
             self.bytes -= weight(&entry.position);
+            *cx.fence_of_absent = cx.fence_of_absent.along_with(entry.fence);
             cx.erase(Key::Offset(id));
         }
     }

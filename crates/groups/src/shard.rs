@@ -81,9 +81,10 @@ impl Shard {
         bytes
     }
 
-    pub fn doubt(&self, image: &Image, asked: &Asked<impl AsRef<str>>) -> Option<Doubt> {
-        let doubt = |group: &Group| group.doubt(image, asked.sender, &asked.question, self.fence_of_absent);
-        self.groups.get(asked.group.as_ref()).map_or_else(|| doubt(&Group::default()), doubt)
+    pub fn doubt(&mut self, image: &Image, asked: &Asked<impl AsRef<str>>) -> Option<Doubt> {
+        let doubt =
+            |group: &mut Group| group.doubt(image, asked.sender, &asked.question, self.fence_of_absent);
+        self.groups.get_mut(asked.group.as_ref()).map_or_else(|| doubt(&mut Group::default()), doubt)
     }
 
     pub fn bytes_of(&self, group: &str) -> usize {

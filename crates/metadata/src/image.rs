@@ -16,8 +16,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FloatingIp, Lineage,
-    LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FloatingIp,
+    Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;

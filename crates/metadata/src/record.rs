@@ -11,8 +11,8 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, Author, SubjectId, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
-    QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
+    QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId, TopicConfig, Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

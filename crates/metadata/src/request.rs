@@ -15,8 +15,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Refusals, Registration, SetAside, Skip, Standing, Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, Inheritance, QuotaEntity,
+    QuotaKey, Refusals, Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -293,7 +293,8 @@ impl Refusal {
 
 impl From<Fenced> for Refusal {
     fn from(fenced: Fenced) -> Self {
-        let message = "This request may be older than a change that it would undo, so it did nothing; send it again.";
+        let message =
+            "This request may be older than a change that it would undo, so it did nothing; send it again.";
         Self { fenced: Some(Box::new(fenced)), ..Self::new(RefusalKind::Fenced, message) }
     }
 }

@@ -10,9 +10,9 @@ use expect_test::expect;
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
-    ResourceKind, Rule, SetAside, Settings, Skip, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp,
+    Floor, Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
+    ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -110,6 +110,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DiskContradicted(broker),
         Record::DateRenewed(34),
         Record::BrokerGone(broker),
+        Record::Decided { index: 35, author: Author(36), subjects: vec![SubjectId(37)] },
     ]
 }
 

@@ -80,20 +80,28 @@ struct Snapshot {
     date_ms: Option<i64>,
     #[serde(deserialize_with = "or_default")]
     gone: std::collections::BTreeSet<shoal_base::BrokerId>,
+    #[serde(deserialize_with = "or_default")]
+    fences: shoal_metadata::Fences,
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Snapshot { state: self.clone(), date_ms: self.image.date_ms, gone: self.image.gone.clone() }
-            .serialize(to)
+        Snapshot {
+            state: self.clone(),
+            date_ms: self.image.date_ms,
+            gone: self.image.gone.clone(),
+            fences: self.image.fences.clone(),
+        }
+        .serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, date_ms, gone } = Snapshot::deserialize(from)?;
+        let Snapshot { mut state, date_ms, gone, fences } = Snapshot::deserialize(from)?;
         state.image.date_ms = date_ms;
         state.image.gone = gone;
+        state.image.fences = fences;
         Ok(state)
     }
 }

@@ -12,6 +12,8 @@ pub(crate) enum Promise {
     Deletion,
     /// A group's committed offset never goes back, and an acknowledged one is never lost.
     Commits,
+    /// A request that its client has given up undoes no later change.
+    LateRequests,
     /// A partition has one owner in a group, and a member that keeps its time-outs keeps its place.
     OneOwner,
     /// One broker takes the writes of an epoch (promise 3).

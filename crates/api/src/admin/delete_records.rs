@@ -59,7 +59,9 @@ impl Handler for DeleteRecordsRequest {
                 result.error_code = match outcomes.take() {
                     Ok(()) if is_deposed => ErrorCode::NotLeaderOrFollower.code(),
                     // On this clients send a fenced request again.
-                    Err(Failure { code: ErrorCode::NotController, .. }) => ErrorCode::NotLeaderOrFollower.code(),
+                    Err(Failure { code: ErrorCode::NotController, .. }) => {
+                        ErrorCode::NotLeaderOrFollower.code()
+                    }
                     outcome => outcome.code(),
                 };
                 if result.error_code != 0 {

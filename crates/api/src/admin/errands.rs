@@ -99,7 +99,12 @@ impl Errands {
     ) {
         refuse_repeats(&mut steps);
         let author = Author(self.salt ^ to.connection.0);
-        let warrant = to.echo.map(|issued| Warrant { issued, author, present_at: to.present_at, caller: to.rights.caller() });
+        let warrant = to.echo.map(|issued| Warrant {
+            issued,
+            author,
+            present_at: to.present_at,
+            caller: to.rights.caller(),
+        });
         if warrant.is_none() {
             // Refusals too were worked out from an image that may be old.
             steps.fill(Err(unconfirmed()));

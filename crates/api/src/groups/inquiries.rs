@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::{Moment, Now, earliest};
-use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Ticket};
+use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender, Ticket};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::{Encodable, ErrorCode};
@@ -45,6 +45,8 @@ struct Inquiry {
 
 pub(crate) struct Inquiries {
     pub coordinator: Coordinator,
+    /// Of the request that is being handled.
+    pub sender: Sender,
     /// A ticket is a key of this, and a position.
     open: Slab<Inquiry>,
     /// Those that have all their answers, oldest first.
@@ -61,6 +63,7 @@ impl Inquiries {
     pub fn new(seed: u64) -> Self {
         Self {
             coordinator: Coordinator::new(seed),
+            sender: Sender::default(),
             open: Slab::new(),
             complete: VecDeque::new(),
             large: VecDeque::new(),
@@ -104,7 +107,7 @@ impl Inquiries {
             };
             match part.and_then(allowed) {
                 Ok((group, question)) => {
-                    let asked = Asked { ticket, account, sender: call.sender, group, question };
+                    let asked = Asked { ticket, account, sender: self.sender, group, question };
                     let bytes = self.coordinator.ask(call.now, call.replicas, asked);
                     inquiry.bytes += bytes;
                     self.bytes += bytes;

@@ -30,24 +30,20 @@ impl Handler for OffsetCommitRequest {
         let caller =
             caller(&request.member_id, &request.group_instance_id, request.generation_id_or_member_epoch);
         let OffsetCommitRequest { group_id, topics, .. } = request;
-        api.groups.ask_one(
-            call,
-            Ok((&group_id, Question::Commit(caller, positions))),
-            |_, answer| {
-                let mut errors = errors.into_iter();
-                let topics = topics.into_iter().map(|topic| {
-                    let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {
-                        OffsetCommitResponsePartition::default()
-                            .with_partition_index(partition.partition_index)
-                            .with_error_code(partition_code(answer.code(), error))
-                    });
-                    OffsetCommitResponseTopic::default()
-                        .with_partitions(partitions.collect())
-                        .with_name(topic.name)
+        api.groups.ask_one(call, Ok((&group_id, Question::Commit(caller, positions))), |_, answer| {
+            let mut errors = errors.into_iter();
+            let topics = topics.into_iter().map(|topic| {
+                let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {
+                    OffsetCommitResponsePartition::default()
+                        .with_partition_index(partition.partition_index)
+                        .with_error_code(partition_code(answer.code(), error))
                 });
-                OffsetCommitResponse::default().with_topics(topics.collect())
-            },
-        );
+                OffsetCommitResponseTopic::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name)
+            });
+            OffsetCommitResponse::default().with_topics(topics.collect())
+        });
     }
 }
 

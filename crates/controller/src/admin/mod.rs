@@ -16,7 +16,7 @@ use std::net::IpAddr;
 
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
-use shoal_metadata::{Acl, Admin, Author, Warrant, Image, Partition, Record, Refusal, RefusalKind, Topic};
+use shoal_metadata::{Acl, Admin, Author, Image, Partition, Record, Refusal, RefusalKind, Topic, Warrant};
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::size_limit::SizeLimit;
@@ -89,7 +89,8 @@ impl<'a> Desk<'a> {
     fn would_change_anything(&mut self, draft: &Draft, admin: &Admin) -> bool {
         self.effort += effort::of_rehearsal(draft.image(), admin);
         draft.rehearse(|draft| {
-            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).is_ok() && draft.len() > 0
+            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).is_ok()
+                && draft.len() > 0
         })
     }
 

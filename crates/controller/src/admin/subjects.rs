@@ -6,8 +6,8 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, Image, NameFilter, Operation, QuotaEntity, QuotaKey, Settings, SubjectId,
-    TopicConfig, Warrant,
+    Acl, AclFilter, Admin, ConfigKey, Fenced, Image, NameFilter, Operation, QuotaEntity, QuotaKey, Settings,
+    SubjectId, TopicConfig, Warrant,
 };
 
 /// Their hashes are on record, so new kinds go at the end.
@@ -23,7 +23,11 @@ enum Subject<'a> {
     Quota(&'a QuotaEntity, QuotaKey),
     CreatedAcl(&'a Acl),
     /// `None` stands for any. It also fences the ACLs that were not there to be deleted.
-    DeletedAcls { principal: Option<&'a str>, name: Option<&'a str>, operation: Option<Operation> },
+    DeletedAcls {
+        principal: Option<&'a str>,
+        name: Option<&'a str>,
+        operation: Option<Operation>,
+    },
 }
 
 impl Subject<'_> {
@@ -46,9 +50,9 @@ impl Subjects {
         let topic_name = topic_of(admin).and_then(|id| image.topic(id)).map(|topic| topic.name.as_str());
         let deletion = topic_name.map(|name| DeletedTopic(name).id());
         let mut subjects = match admin {
-            Admin::ConfigureCluster { changes, replace } => {
-                Self::overwritten(keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting))
-            }
+            Admin::ConfigureCluster { changes, replace } => Self::overwritten(
+                keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting),
+            ),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 let named = keys(TopicConfig::KEYS, |name| *replace || changes.contains_key(name));
                 Self::overwritten(named.map(|name| Config(*topic, name)))
@@ -61,9 +65,13 @@ impl Subjects {
             Admin::Reassign { partition, .. } => Self::overwritten([Replicas(*partition)]),
             Admin::Drain { broker, .. } => Self::overwritten([Draining(*broker)]),
             Admin::SetCredential { user, .. } => Self::overwritten([User(user)]),
-            Admin::ChangeQuotas { entity, changes } => Self::overwritten(changes.keys().map(|&key| Quota(entity, key))),
+            Admin::ChangeQuotas { entity, changes } => {
+                Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))
+            }
             Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
-            Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() },
+            Admin::DeleteTopic(_) => {
+                Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() }
+            }
             Admin::DeleteRecords { .. } => Self { namesake: deletion, ..Self::default() },
             Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),
             Admin::DeleteAcls(filter) => {
@@ -80,7 +88,11 @@ impl Subjects {
     pub fn fence(&self, image: &Image, warrant: &Warrant, admin: &Admin) -> Option<Fenced> {
         let decided_at = |&subject| image.fences.against(warrant.author, subject);
         let index = self.undone.iter().map(decided_at).max().filter(|&index| index > warrant.present_at)?;
-        Some(Fenced { admin: admin.clone(), index, namesake_deleted_at: self.namesake.as_ref().map_or(0, decided_at) })
+        Some(Fenced {
+            admin: admin.clone(),
+            index,
+            namesake_deleted_at: self.namesake.as_ref().map_or(0, decided_at),
+        })
     }
 
     fn overwritten<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> Self {
@@ -121,6 +133,7 @@ fn deletions_that_cover(acl: &Acl) -> impl Iterator<Item = SubjectId> {
     (0..8).map(|named| {
         let principal = (named & 1 != 0).then_some(acl.principal.as_str());
         let name = (named & 2 != 0).then_some(acl.name.as_str());
-        Subject::DeletedAcls { principal, name, operation: (named & 4 != 0).then_some(acl.rule.operation) }.id()
+        Subject::DeletedAcls { principal, name, operation: (named & 4 != 0).then_some(acl.rule.operation) }
+            .id()
     })
 }

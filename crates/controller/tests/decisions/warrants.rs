@@ -1,11 +1,13 @@
 //! Requests that are decided later than they were checked.
 
+use std::num::NonZero;
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_auth::{Credential, Hash};
+use shoal_base::{BrokerId, Moment};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, Caller, Issued, ListEdit, NameFilter, NewPartitions, Operation, RefusalKind,
-    ResourceKind, Rule, Warrant,
+    Acl, AclFilter, Admin, Author, Caller, EntityName, Issued, ListEdit, NameFilter, NewPartitions,
+    Operation, QuotaEntity, QuotaKey, RefusalKind, ResourceKind, Rule, Warrant,
 };
 
 use crate::world::{P, World};
@@ -15,7 +17,7 @@ fn ask(world: &mut World, at: Moment, user: Option<&str>, admin: Admin) -> Resul
     world.controller.handle_warranted(
         0,
         admin,
-        Warrant { issued: Issued { term: 1, at, ..Issued::default() }, caller },
+        Warrant { issued: Issued { term: 1, at }, caller, ..Warrant::default() },
     );
     world.commit().remove(0)
 }
@@ -44,61 +46,87 @@ fn revocation() -> Admin {
     })
 }
 
-/// It has looked up its topic's name only now, so the name may be that of another topic than its client meant.
-#[test]
-fn a_request_that_was_held_at_its_broker_is_obeyed_only_if_no_other_can_have_been_meanwhile() {
-    for (held_for, other_before, is_obeyed) in [(3, 2, false), (3, 4, true), (0, 1, true), (6, 7, false)] {
-        let mut world = World::with_one_partition(4);
-        world.replace_controller();
-        let began = world.now.at;
-        if other_before <= 5 {
-            world.now.at = began + Duration::from_secs(5 - other_before);
-            let at = world.now.at;
-            ask(&mut world, at, None, retention("1")).unwrap();
-        }
-        world.now.at = began + Duration::from_secs(5);
-        let issued = Issued { term: 1, at: world.now.at, held_for: Duration::from_secs(held_for) };
-        world.controller.handle_warranted(0, Admin::DeleteTopic(P.topic), Warrant { issued, caller: None });
-        assert_eq!(world.commit().remove(0).is_ok(), is_obeyed, "{held_for} {other_before}");
+/// A connection that opens now, as a function that asks over it.
+fn connect(world: &World, author: u64) -> impl Fn(&mut World, Admin) -> Result<(), RefusalKind> + use<> {
+    let warrant = Warrant { author: Author(author), present_at: world.image.index, ..Warrant::default() };
+    move |world, admin| {
+        let issued = Issued { term: 1, at: world.now.at };
+        world.controller.handle_warranted(0, admin, Warrant { issued, ..warrant.clone() });
+        world.commit().remove(0)
     }
 }
 
-/// Its broker's image reached the echo late, and by then had the new topic.
-#[test]
-fn a_request_does_not_delete_a_topic_that_was_created_after_its_echo() {
-    let mut world = World::with_one_partition(4);
-    let [early, late, last] = [0, 1, 2].map(|seconds| world.now.at + Duration::from_secs(seconds));
-    world.now.at = last;
+fn creation() -> Admin {
     let partitions = NewPartitions::Placed { count: Some(1), copies: None };
-    let creation = Admin::CreateTopic { name: "new".into(), partitions, config: [].into() };
-    ask(&mut world, late, None, creation.clone()).unwrap();
-    let deletion = Admin::DeleteTopic(world.image.topic_named("new").unwrap().id);
-    assert_eq!(ask(&mut world, early, None, deletion.clone()), Err(RefusalKind::NoController));
-    assert!(ask(&mut world, last, None, creation).is_err());
-    assert_eq!(ask(&mut world, late, None, deletion), Ok(()), "a creation that failed bars nothing");
+    Admin::CreateTopic { name: "new".into(), partitions, config: [].into() }
+}
+
+/// Most of the later requests ask for what is so already.
+#[test]
+fn a_request_undoes_none_that_another_connection_has_made_since_even_under_another_controller() {
+    let setting = |value: Option<&str>| Admin::ConfigureCluster {
+        changes: [("num.partitions".to_owned(), value.map(str::to_owned))].into(),
+        replace: false,
+    };
+    let quota = |rate| Admin::ChangeQuotas {
+        entity: QuotaEntity { user: EntityName::Default, client_id: EntityName::Absent },
+        changes: [(QuotaKey::ProducerByteRate, NonZero::new(rate))].into(),
+    };
+    let password = |salt: u8| Admin::SetCredential {
+        user: "ann".into(),
+        hash: Hash::Sha256,
+        credential: Some(Credential::of_stretched(Hash::Sha256, &[0; 32], &[salt], NonZero::<u32>::MIN)),
+    };
+    let drain = |cancel| Admin::Drain { broker: BrokerId(1), cancel };
+    let move_to = |broker| Admin::Reassign { partition: P, replicas: Some(vec![BrokerId(broker)]) };
+    for (late, later) in [
+        (retention("1"), retention("-1")),
+        (retention("1"), Admin::ConfigureTopic { topic: P.topic, changes: [].into(), replace: true }),
+        (setting(Some("7")), setting(None)),
+        (quota(1), quota(0)),
+        (password(1), password(2)),
+        (drain(false), drain(true)),
+        (move_to(1), move_to(3)),
+        (Admin::CreateAcl(right(Operation::All)), revocation()),
+        (revocation(), Admin::CreateAcl(right(Operation::All))),
+    ] {
+        let mut world = World::with_one_partition(4);
+        let [old, other] = [1, 2].map(|author| connect(&world, author));
+        other(&mut world, later).unwrap();
+        world.replace_controller();
+        assert_eq!(old(&mut world, late.clone()), Err(RefusalKind::Fenced), "{late:?}");
+        assert_eq!(connect(&world, 1)(&mut world, late), Ok(()), "its client has been present since");
+    }
 }
 
 #[test]
-fn nor_one_that_was_created_while_it_was_held_by_a_request_that_was_held_too_or_on_first_use() {
+fn a_request_does_not_reach_a_topic_that_was_created_since_by_another_or_on_first_use() {
     for is_first_use in [false, true] {
         let mut world = World::with_one_partition(4);
-        let held = |at, seconds| Warrant {
-            issued: Issued { term: 1, at, held_for: Duration::from_secs(seconds) },
-            caller: None,
-        };
-        let partitions = NewPartitions::Placed { count: Some(1), copies: None };
-        let creation = Admin::CreateTopic { name: "new".into(), partitions, config: [].into() };
-        world.now.at = world.now.at + Duration::from_secs(5);
-        match is_first_use {
-            true => world.controller.handle_admin(0, creation),
-            false => world.controller.handle_warranted(0, creation, held(world.now.at, 1)),
+        let [old, other] = [1, 2].map(|author| connect(&world, author));
+        if is_first_use { world.admin(creation()) } else { other(&mut world, creation()) }.unwrap();
+        let (topic, young) = (world.image.topic_named("new").unwrap().id, connect(&world, 3));
+        let changes = [("retention.ms".to_owned(), Some("1".to_owned()))].into();
+        for late in [Admin::DeleteTopic(topic), Admin::ConfigureTopic { topic, changes, replace: false }] {
+            assert_eq!(old(&mut world, late), Err(RefusalKind::Fenced));
         }
-        world.commit().remove(0).unwrap();
-        world.now.at = world.now.at + Duration::from_secs(2);
-        let deletion = Admin::DeleteTopic(world.image.topic_named("new").unwrap().id);
-        world.controller.handle_warranted(0, deletion, held(world.now.at, 4));
-        assert_eq!(world.commit().remove(0), Err(RefusalKind::NoController));
+        assert_eq!(other(&mut world, creation()), Err(RefusalKind::TopicExists));
+        assert_eq!(
+            young(&mut world, Admin::DeleteTopic(topic)),
+            Ok(()),
+            "a creation that failed bars nothing"
+        );
     }
+}
+
+#[test]
+fn a_request_is_not_fenced_by_its_own_connection_nor_if_it_undoes_nothing() {
+    let mut world = World::with_one_partition(4);
+    let [old, other] = [1, 2].map(|author| connect(&world, author));
+    assert_eq!(["1", "2"].map(|value| other(&mut world, retention(value))), [Ok(()); 2]);
+    let changes = [("segment.ms".to_owned(), Some("1000".to_owned()))].into();
+    assert_eq!(old(&mut world, Admin::ConfigureTopic { topic: P.topic, changes, replace: false }), Ok(()));
+    assert_eq!(["2", "3"].map(|value| old(&mut world, retention(value))), [Ok(()), Err(RefusalKind::Fenced)]);
 }
 
 #[test]
@@ -107,22 +135,6 @@ fn a_warrant_runs_out() {
     let issued = world.now.at;
     world.now.at = issued + Duration::from_secs(8);
     assert_eq!(ask(&mut world, issued, None, retention("1")), Err(RefusalKind::NoController));
-}
-
-#[test]
-fn a_request_does_not_undo_one_that_was_issued_later() {
-    let mut world = World::with_one_partition(4);
-    let (early, late) = (world.now.at, world.now.at + Duration::from_millis(1));
-    world.now.at = late;
-    for (first, second) in
-        [(retention("1"), retention("-1")), (Admin::CreateAcl(right(Operation::All)), revocation())]
-    {
-        assert_eq!(ask(&mut world, late, None, second), Ok(()));
-        assert_eq!(ask(&mut world, early, None, first), Err(RefusalKind::NoController));
-    }
-    let changes = [("segment.ms".to_owned(), Some("1000".to_owned()))].into();
-    let unrelated = Admin::ConfigureTopic { topic: P.topic, changes, replace: false };
-    assert_eq!(ask(&mut world, early, None, unrelated), Ok(()));
 }
 
 #[test]
@@ -175,15 +187,19 @@ fn a_list_is_edited_as_it_is_when_the_request_is_decided() {
 fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
     let mut world = World::with_one_partition(4);
     world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
-    let issued = Issued { term: 1, at: world.now.at, ..Issued::default() };
+    let issued = Issued { term: 1, at: world.now.at };
     let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
     let partitions = NewPartitions::Placed { count: Some(30_000), copies: Some(3) };
     let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };
     for _ in 0..250_000 {
-        let warrant = Warrant { issued, caller: Some(ann.clone()) };
+        let warrant = Warrant { issued, caller: Some(ann.clone()), ..Warrant::default() };
         world.controller.handle_warranted(0, Admin::Rehearse(Box::new(costly.clone())), warrant);
     }
-    world.controller.handle_warranted(1, retention("1"), Warrant { issued, caller: None });
+    world.controller.handle_warranted(
+        1,
+        retention("1"),
+        Warrant { issued, caller: None, ..Warrant::default() },
+    );
     let replies = world.controller.decide(world.now, &world.image).replies;
     assert!(replies.iter().any(|(token, reply)| *token == 1 && reply.is_ok()));
 }
@@ -192,15 +208,19 @@ fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
 fn a_costly_request_of_one_user_does_not_come_between_any_two_cheap_ones_of_another() {
     let mut world = World::with_one_partition(4);
     world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
-    let issued = Issued { term: 1, at: world.now.at, ..Issued::default() };
+    let issued = Issued { term: 1, at: world.now.at };
     let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
     let partitions = NewPartitions::Placed { count: Some(60_000), copies: Some(3) };
     let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };
     for number in 0..100 {
-        let warrant = Warrant { issued, caller: Some(ann.clone()) };
+        let warrant = Warrant { issued, caller: Some(ann.clone()), ..Warrant::default() };
         world.controller.handle_warranted(0, Admin::Rehearse(Box::new(costly.clone())), warrant);
         let acl = Acl { principal: format!("User:{number}"), ..right(Operation::Describe) };
-        world.controller.handle_warranted(1, Admin::CreateAcl(acl), Warrant { issued, caller: None });
+        world.controller.handle_warranted(
+            1,
+            Admin::CreateAcl(acl),
+            Warrant { issued, caller: None, ..Warrant::default() },
+        );
     }
     let mut done = 0;
     for _ in 0..2 {

@@ -433,9 +433,7 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let echoes = office
-            .echoes
-            .take_due(&self.quorum, Issued { term: office.term, at: now.at });
+        let echoes = office.echoes.take_due(&self.quorum, Issued { term: office.term, at: now.at });
         let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, echo) in echoes {

@@ -23,8 +23,12 @@ impl<S: Socket> Scheduler<S> {
     pub(super) fn look_for_acknowledgements(&mut self, now: Moment, driver: &mut impl Driver<S>) {
         while let Some(&(_, id)) = self.probes.first().filter(|&&(at, _)| at <= now) {
             self.probes.pop_first();
-            let Some(connection) = self.slots.get(&id).map(|&slot| &mut self.connections[slot]) else { continue };
-            let Some(since) = connection.probed_at.filter(|_| !connection.socket.has_hung_up()) else { continue };
+            let Some(connection) = self.slots.get(&id).map(|&slot| &mut self.connections[slot]) else {
+                continue;
+            };
+            let Some(since) = connection.probed_at.filter(|_| !connection.socket.has_hung_up()) else {
+                continue;
+            };
             if connection.socket.is_acknowledged() {
                 connection.probed_at = None;
                 driver.acknowledge(id);

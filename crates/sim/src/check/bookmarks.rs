@@ -20,7 +20,7 @@ struct History {
     sent_ms: BTreeMap<Offset, i64>,
     /// The highest that was acknowledged or read.
     known: Option<Offset>,
-    /// Those that got no answer. Like any request, one may still be on its way, and overwrite a later one.
+    /// Those that got no answer. One whose connection arrives as late as itself may overwrite a later one.
     unanswered: BTreeSet<Offset>,
     /// When a member last sent a request that showed it to be in the group. Nothing expires while a group has members.
     attended_ms: i64,

@@ -97,6 +97,15 @@ impl Sim {
 
     pub async fn set_quota_of(&self, entity: &QuotaEntity, key: &str, bytes_a_second: Option<u64>) {
         info!("* {key} of {entity:?} is set to {bytes_a_second:?}");
+        let request = Self::quota_request(entity, key, bytes_a_second);
+        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
+    }
+
+    pub fn quota_request(
+        entity: &QuotaEntity,
+        key: &str,
+        bytes_a_second: Option<u64>,
+    ) -> AlterClientQuotasRequest {
         let part = |(kind, name): (&str, &EntityName)| {
             let name = match name {
                 EntityName::Absent => return None,
@@ -111,8 +120,7 @@ impl Sim {
             .with_value(bytes_a_second.unwrap_or(0) as f64)
             .with_remove(bytes_a_second.is_none());
         let entry = EntryData::default().with_entity(parts.collect()).with_ops(vec![op]);
-        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
-        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
+        AlterClientQuotasRequest::default().with_entries(vec![entry])
     }
 }
 

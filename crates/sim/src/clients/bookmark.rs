@@ -76,13 +76,15 @@ impl Sim {
     }
 
     /// An outsider gives up a commit and its connection now, but the network delivers the commit only after a delay,
-    /// and the close a moment later.
+    /// and the close as much later again. The connection must have been answered before, and the commit may then undo none.
     pub fn commit_late(&self, mut connection: Connection, bookmark: &Bookmark, delay: Duration) {
-        let (_, request) = self.next_commit(bookmark, Committer::outsider());
+        let (offset, request) = self.next_commit(bookmark, Committer::outsider());
+        self.world().checks.bookmarks.answer(bookmark, offset, false);
+        connection.give_up();
         self.spawn(async move |sim| {
             sim.sleep(delay).await;
             connection.send(&request, 9);
-            sim.sleep(ms(50)).await;
+            sim.sleep(delay).await;
         });
     }
 

@@ -86,6 +86,11 @@ impl Connection {
         self.receive::<R>(timeout).await
     }
 
+    /// Its socket is closed from now on. What is sent hereafter, and then the close, stand for what the network delivers late.
+    pub fn give_up(&mut self) {
+        self.sim.world().give_up(self.socket);
+    }
+
     /// Whatever it has sent that has not arrived by now never will.
     pub fn abort(&mut self) {
         self.sim.world().abort(self.socket);

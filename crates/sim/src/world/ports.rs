@@ -48,7 +48,12 @@ impl Owner {
 
 impl World {
     pub fn connect_client(&mut self, to: BrokerId, flooder: Option<Tenant>) -> Socket {
-        let owner = Owner::Client { answers: VecDeque::new(), reader: None, closed: false, interest: Interest::Waits };
+        let owner = Owner::Client {
+            answers: VecDeque::new(),
+            reader: None,
+            closed: false,
+            interest: Interest::Waits,
+        };
         let socket = self.open_stream(None, to, owner);
         self.streams.end(socket.other()).expect("it has just been opened").flooder = flooder;
         socket

@@ -47,7 +47,9 @@ pub enum Segment {
     Accepted,
     Data(Bytes),
     /// A broker waits for a client's kernel to acknowledge all that came before this, and its new bytes if it has any.
-    Probe { has_new_bytes: bool },
+    Probe {
+        has_new_bytes: bool,
+    },
     Acknowledgement,
     Close,
 }

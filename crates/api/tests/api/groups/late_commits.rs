@@ -1,5 +1,7 @@
 //! A commit that arrives late, over a connection that its client has left, undoes none that the client has made since.
 
+use shoal_wire::messages::{DeleteGroupsRequest, OffsetFetchRequest};
+
 use super::offsets::committed;
 use super::*;
 use crate::cluster::Client;
@@ -26,7 +28,16 @@ fn takes(cluster: &mut Cluster, client: Client, request: &OffsetCommitRequest) -
         cluster.brokers[client.broker].api.handle_given_up(client.id);
         cluster.wait(1000);
     }
-    answer.inspect(|it| assert_eq!(it.topics[0].partitions[0].error_code, OK)).is_some()
+    let code = answer.map(|it| it.topics[0].partitions[0].error_code);
+    let is_refused = code == Some(ErrorCode::NotCoordinator.code()) && !request.member_id.is_empty();
+    !is_refused && code.inspect(|&code| assert_eq!(code, OK)).is_some()
+}
+
+/// The request arrives after its client has closed the socket, and the close never does.
+fn send_late<R: shoal_wire::Request>(cluster: &mut Cluster, client: Client, version: i16, request: &R) {
+    cluster.gone.push(client.id);
+    cluster.send(client, version, request);
+    cluster.wait(5000);
 }
 
 fn commit_anew(cluster: &mut Cluster, broker: usize, request: &OffsetCommitRequest) {
@@ -74,7 +85,7 @@ fn a_move_alone_delays_nobody_who_goes_forward() {
 
 #[test]
 fn a_doubted_client_that_waits_is_not_refused_and_waits_only_once() {
-    let (mut cluster, commit) = with_member();
+    let (mut cluster, commit) = (cluster(1), as_outsider);
     let old = cluster.connect(0);
     commit_anew(&mut cluster, 0, &commit(20));
     cluster.send(old, 9, &commit(10));
@@ -124,14 +135,69 @@ fn an_outsiders_late_commit_undoes_no_rewind_that_stays_above_the_last_commit() 
     assert!(!takes(&mut cluster, old, &as_outsider(30)), "a late commit has undone a rewind");
 }
 
-/// A known bug: `journal/bug-abandoned-commit.md`. It looks just like two outsiders that take turns.
+/// Only its closed socket tells it from two outsiders that take turns.
 #[test]
-#[should_panic(expected = "a late commit has undone a rewind")]
 fn nor_if_the_rewind_came_over_a_connection_that_was_open_before() {
     let mut cluster = cluster(1);
     let [old, spare] = [(); 2].map(|()| cluster.connect(0));
     assert!(takes(&mut cluster, old, &as_outsider(10)) && takes(&mut cluster, spare, &as_outsider(20)));
-    assert!(!takes(&mut cluster, old, &as_outsider(30)), "a late commit has undone a rewind");
+    send_late(&mut cluster, old, 9, &as_outsider(30));
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![20]), "a late commit has undone a rewind");
+}
+
+#[test]
+fn a_member_that_is_refused_on_the_connection_that_it_had_left_is_taken_at_its_next_try() {
+    let (mut cluster, commit) = with_member();
+    let old = cluster.connect(0);
+    commit_anew(&mut cluster, 0, &commit(20));
+    let codes = [(); 2].map(|()| cluster.call(old, 9, &commit(10)).topics[0].partitions[0].error_code);
+    assert_eq!(codes, [ErrorCode::NotCoordinator.code(), OK]);
+}
+
+#[test]
+fn a_late_deletion_undoes_no_commit_and_a_late_commit_no_deletion() {
+    let mut cluster = cluster(1);
+    let deletion = DeleteGroupsRequest::default().with_groups_names(vec![as_outsider(0).group_id]);
+    let [first, second] = [(); 2].map(|()| cluster.connect(0));
+    assert!(takes(&mut cluster, second, &as_outsider(20)));
+    send_late(&mut cluster, first, 2, &deletion);
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
+    assert_eq!(cluster.ask(0, 2, &deletion).results[0].error_code, OK);
+    let deleted = committed(&mut cluster, 0);
+    send_late(&mut cluster, second, 9, &as_outsider(30));
+    assert_eq!(committed(&mut cluster, 0), deleted);
+}
+
+/// The later commit is a rewind, and so waits for a close that does not come.
+#[test]
+fn a_late_commit_does_not_slip_in_while_the_later_one_waits() {
+    let mut cluster = cluster(1);
+    let [old, spare] = [(); 2].map(|()| cluster.connect(0));
+    assert!(takes(&mut cluster, old, &as_outsider(20)));
+    cluster.send(spare, 9, &as_outsider(10));
+    send_late(&mut cluster, old, 9, &as_outsider(30));
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![10]));
+}
+
+#[test]
+fn a_commit_that_waits_does_not_undo_one_that_arrives_meanwhile() {
+    let mut cluster = cluster(1);
+    let old = cluster.connect(0);
+    commit_anew(&mut cluster, 0, &as_outsider(20));
+    cluster.send(old, 9, &as_outsider(10));
+    commit_anew(&mut cluster, 0, &as_outsider(30));
+    cluster.wait(1000);
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![30]));
+}
+
+#[test]
+fn a_client_that_has_read_its_offsets_since_the_last_commit_is_sent_no_probe() {
+    let (mut cluster, commit) = with_member();
+    let old = cluster.connect(0);
+    commit_anew(&mut cluster, 0, &commit(20));
+    cluster.call(old, 7, &OffsetFetchRequest::default().with_group_id(commit(0).group_id));
+    assert!([30, 40].into_iter().all(|offset| takes(&mut cluster, old, &commit(offset))));
+    assert_eq!(cluster.first_bytes, 0);
 }
 
 #[test]

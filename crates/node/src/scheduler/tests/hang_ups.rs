@@ -84,99 +84,33 @@ fn a_commit_goes_in_only_once_its_socket_is_back_and_shows_that_its_client_still
     }
 }
 
-/// A DeleteTopics that names no topic.
-const CHANGE: Bytes = Bytes::from_static(&[0, 20, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
-
-/// How many requests go in at this time. The last is left unanswered.
-fn go_in(scheduler: &mut Scheduler<Pipe>, millis: u64) -> usize {
-    Turn::of(scheduler, Moment::START + ms(millis)).handled.len()
-}
-
 #[test]
-fn a_change_that_lay_behind_a_slow_request_waits_until_the_client_has_acknowledged_that_answer() {
-    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-    let pipe = Pipe { frames: [CHANGE; 4].into(), is_deaf: true, ..Pipe::default() };
-    scheduler.open(Moment::START, id, user("ann"), pipe);
-    assert_eq!(go_in(&mut scheduler, 0), 1);
-    scheduler.handle_reply(Moment::START + ms(10), id, |_| {});
-    assert_eq!(go_in(&mut scheduler, 10), 1, "one that follows a quick request does not wait");
-    scheduler.handle_reply(Moment::START + ms(3000), id, |_| {});
-    assert_eq!([3000, 3010, 3020].map(|at| go_in(&mut scheduler, at)), [0; 3]);
-    scheduler.update(Moment::START + ms(3030), id, |pipe| pipe.is_deaf = false);
-    assert_eq!(go_in(&mut scheduler, 3040), 1);
-    scheduler.handle_reply(Moment::START + ms(3050), id, |pipe| pipe.is_deaf = true);
-    assert_eq!(go_in(&mut scheduler, 3050), 1, "the next needs no proof of its own");
-}
-
-#[test]
-fn a_change_that_ends_a_silence_waits_for_a_close_and_no_other_request_does() {
-    for has_hung_up in [false, true] {
-        let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-        scheduler.open(Moment::START, id, user("ann"), Pipe::default());
-        scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.frames = [API_VERSIONS, CHANGE].into());
-        assert_eq!(go_in(&mut scheduler, 5000), 1);
-        scheduler.handle_reply(Moment::START + ms(5000), id, |_| {});
-        assert_eq!([5000, 5100].map(|at| go_in(&mut scheduler, at)), [0; 2]);
-        scheduler.update(Moment::START + ms(5150), id, |pipe| pipe.has_hung_up = has_hung_up);
-        assert_eq!(go_in(&mut scheduler, 5200), usize::from(!has_hung_up));
-    }
-}
-
-#[test]
-fn a_deletion_of_groups_or_offsets_is_dropped_if_its_close_comes_with_it_or_just_behind() {
+fn a_deletion_of_groups_or_offsets_is_dropped_if_its_close_comes_with_it() {
     let groups = Bytes::from_static(&[0, 42, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0]);
     let offsets = Bytes::from_static(&[0, 47, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0]);
     for deletion in [groups, offsets] {
-        assert!(taken(closed(std::slice::from_ref(&deletion)), true).is_empty());
-        for has_hung_up in [false, true] {
-            let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-            scheduler.open(Moment::START, id, user("ann"), Pipe::default());
-            scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.frames.push_back(deletion.clone()));
-            assert_eq!(go_in(&mut scheduler, 5000), 0);
-            scheduler.update(Moment::START + ms(5100), id, |pipe| pipe.has_hung_up = has_hung_up);
-            assert_eq!(go_in(&mut scheduler, 5200), usize::from(!has_hung_up));
-        }
+        assert!(taken(closed(&[deletion]), true).is_empty());
     }
 }
 
 #[test]
-fn a_far_client_does_not_wait_a_round_trip_for_each_change() {
-    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
-    scheduler.open(Moment::START, id, user("ann"), pipe);
-    assert_eq!(go_in(&mut scheduler, 0), 1);
-    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
-    assert!((600..1200).step_by(50).all(|at| go_in(&mut scheduler, at) == 0));
-    scheduler.update(Moment::START + ms(1200), id, |pipe| pipe.is_deaf = false);
-    assert_eq!(go_in(&mut scheduler, 1200), 1);
-    scheduler.handle_reply(Moment::START + ms(1210), id, |pipe| pipe.is_deaf = true);
-    assert_eq!(go_in(&mut scheduler, 1210), 1);
-}
-
-#[test]
-fn an_acknowledgement_that_came_while_the_broker_was_frozen_is_not_taken_for_new() {
-    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
-    scheduler.open(Moment::START, id, user("ann"), pipe);
-    assert_eq!(go_in(&mut scheduler, 0), 1);
-    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
-    assert_eq!(go_in(&mut scheduler, 600), 0);
-    scheduler.update(Moment::START + ms(10_000), id, |pipe| pipe.is_deaf = false);
-    assert_eq!(go_in(&mut scheduler, 10_000), 1);
-    scheduler.handle_reply(Moment::START + ms(10_010), id, |pipe| pipe.is_deaf = true);
-    assert_eq!(go_in(&mut scheduler, 10_010), 0);
-}
-
-#[test]
-fn an_acknowledgement_that_comes_very_late_may_be_a_closed_sockets_repeat() {
-    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
-    let pipe = Pipe { frames: [CHANGE; 3].into(), is_deaf: true, ..Pipe::default() };
-    scheduler.open(Moment::START, id, user("ann"), pipe);
-    assert_eq!(go_in(&mut scheduler, 0), 1);
-    scheduler.handle_reply(Moment::START + ms(600), id, |_| {});
-    assert!((600..5000).step_by(50).all(|at| go_in(&mut scheduler, at) == 0));
-    scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.is_deaf = false);
-    assert_eq!(go_in(&mut scheduler, 5000), 1);
-    scheduler.handle_reply(Moment::START + ms(5010), id, |pipe| pipe.is_deaf = true);
-    assert_eq!(go_in(&mut scheduler, 5010), 0);
+fn a_probe_succeeds_only_once_it_is_acknowledged_by_a_client_that_still_awaits_its_answer() {
+    for (has_hung_up, is_answered) in [(false, false), (true, false), (false, true)] {
+        let (mut scheduler, id, start) =
+            (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
+        scheduler.open(start, id, user("ann"), Pipe { frames: [API_VERSIONS].into(), ..Pipe::default() });
+        assert_eq!(Turn::of(&mut scheduler, start).handled.len(), 1);
+        scheduler.probe(start, id, |pipe| pipe.is_deaf = true);
+        let mut now = start;
+        while now < start + ms(60_000) {
+            now = scheduler.deadline().expect("it looks again");
+            assert_eq!(Turn::of(&mut scheduler, now).acknowledged, []);
+        }
+        scheduler.update(now, id, |pipe| (pipe.is_deaf, pipe.has_hung_up) = (false, has_hung_up));
+        if is_answered {
+            scheduler.handle_reply(now, id, |_| {});
+        }
+        let acknowledged = Turn::of(&mut scheduler, now + ms(1000)).acknowledged;
+        assert_eq!(acknowledged.len(), usize::from(!has_hung_up && !is_answered));
+    }
 }

@@ -4,6 +4,7 @@ mod access;
 mod configuring;
 mod disks;
 mod flood;
+mod late_requests;
 mod machines;
 mod network;
 mod operator;
@@ -89,6 +90,8 @@ pub const MISHAPS: &[Mishap] = mishaps![
     4 "retention lengthened behind a replica's back" relent_unheard,
     2 "a quota imposed" impose_a_quota,
     3 "a user admitted and turned out" pass_a_user,
+    2 "a change given up, and delivered after a later one" give_up_a_change,
+    1 "a deletion given up, and delivered after a creation" give_up_a_deletion,
     1 "topic grown" grow_topic,
     2 "leader forced" force_leader,
     1 "group moved and deleted" pass_a_group,
