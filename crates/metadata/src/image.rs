@@ -8,7 +8,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{
-    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, decode_next,
+    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version, decode_next,
 };
 use uuid::Uuid;
 
@@ -60,6 +60,9 @@ pub struct Image {
     /// at its very end, which older ones lack.
     #[serde(skip)]
     pub date_ms: Option<i64>,
+    /// The active cluster version.
+    #[serde(skip)]
+    pub version: Version,
     #[serde(skip)]
     pub fences: Fences,
 }
@@ -67,6 +70,16 @@ pub struct Image {
 impl Image {
     pub fn new(cluster: ClusterId) -> Self {
         Self { cluster, ..Self::default() }
+    }
+
+    /// An image's own encoding is frozen as it was in format 8. Each field since then, at any depth, is `#[serde(skip)]`,
+    /// and a snapshot ends with these records, which set them again. Applying one must change nothing else.
+    pub fn supplement(&self) -> Vec<Record> {
+        let mut records = vec![Record::VersionRaised(self.version)];
+        records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
+        records.extend(self.gone.iter().copied().map(Record::BrokerGone));
+        records.push(Record::FencesRestated(Box::new(self.fences.clone())));
+        records
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -252,6 +265,7 @@ impl Image {
                     set_aside,
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
+                    versions: Default::default(),
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -278,6 +292,8 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::VersionRaised(version) => self.version = version,
+            Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
@@ -378,6 +394,7 @@ impl Image {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);
             }
+            Record::FencesRestated(fences) => self.fences = *fences,
             Record::Decided { index, author, subjects } => {
                 subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
             }

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
-    Acl, Author, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
-    QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Event, Fences, FloatingIp, Floor, Lineage, NameHold,
+    Partition, QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId, TopicConfig,
+    Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,10 +78,16 @@ pub enum Record {
     DateRenewed(i64),
     /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
     BrokerGone(BrokerId),
+    /// Brokers may store and send what this version has, and those that do not support it are refused.
+    VersionRaised(Version),
+    /// What the broker's present run supports.
+    VersionsReported(BrokerId, Versions),
     /// An admin request has decided these, even if it left them as they were.
     Decided {
         index: u64,
         author: Author,
         subjects: Vec<SubjectId>,
     },
+    /// Only a snapshot has this.
+    FencesRestated(Box<Fences>),
 }
