@@ -61,7 +61,7 @@ impl<S: Socket> Scheduler<S> {
             let key = self.key(slot);
             self.queues[Resource::Parser].charge_connection(key, cost);
             match request {
-                Ok(request) => self.connections[slot].hold(now, Incoming::Request(request)),
+                Ok(request) => self.connections[slot].hold(Incoming::Request(request)),
                 Err(why) => self.connections[slot].next = Some(Err(why)),
             }
             self.enqueue(now, slot, Resource::Thread, Priority::Urgent);

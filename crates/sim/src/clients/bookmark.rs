@@ -16,7 +16,7 @@ use shoal_base::{BrokerId, Offset};
 use tracing::debug;
 
 use super::{Connection, TopicPartition, Trouble, outcome, text};
-use crate::{Sim, ms, secs};
+use crate::{Sim, secs};
 
 /// Long enough for most commits to get an answer, which is what orders them.
 const COMMIT_TIMEOUT: Duration = secs(4);
