@@ -18,7 +18,6 @@ use shoal_groups::{Doubt, Sender, Tick};
 use shoal_metadata::Fenced;
 use shoal_wire::messages::ApiKey;
 
-use crate::security::is_for_strangers;
 use crate::{ConnectionId, Request};
 
 /// Our image may lag, so a request that is younger than this can seem to precede a change that its client has seen confirmed.
@@ -52,14 +51,14 @@ pub(crate) struct Fence {
     /// When the last request went in, and the one before it.
     last: Point,
     previous: Point,
-    /// Since when the last request has been here, or may have been, behind others. A connection is opened for its first one.
+    /// Since when the last request has been here, or may have been, behind others. The first is sent as soon as a connection opens.
     waits_since: Point,
     /// When the silence began that it has ended. It may have spent all of that in the network.
     quiet_since: Point,
     /// Whether the next request has arrived, or may have.
     has_next: bool,
-    /// Whether it has brought more than a handshake.
-    is_used: bool,
+    /// Whether more requests lay behind the last one when it went in.
+    pub has_backlog: bool,
     last_key: Option<ApiKey>,
     pub probe: Option<Probe>,
     /// An answer has only one first byte.
@@ -76,7 +75,7 @@ impl Fence {
             waits_since: now,
             quiet_since: now,
             has_next: false,
-            is_used: false,
+            has_backlog: false,
             last_key: None,
             probe: None,
             has_spent_byte: false,
@@ -86,18 +85,19 @@ impl Fence {
     /// The next request is here, though it may have to wait.
     pub fn note_arrival(&mut self, now: Point) {
         if !std::mem::replace(&mut self.has_next, true) {
-            (self.quiet_since, self.waits_since) = (self.last, if self.is_used { now } else { self.last });
+            (self.quiet_since, self.waits_since) =
+                (self.last, if self.last_key.is_some() { now } else { self.last });
         }
     }
 
     /// The request goes in. Returns the probe that must come before its handler, if any. Decisions up to `forgotten` fence nothing.
     pub fn begin(&mut self, now: Point, request: &Request, forgotten: u64) -> Option<Probe> {
         self.note_arrival(now);
-        let (key, was_behind) = (request.header.key, self.waits_since.tick < self.last.tick);
+        let (key, was_behind) =
+            (request.header.key, std::mem::replace(&mut self.has_backlog, request.is_followed));
         let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
         (self.previous, self.last, self.has_next) = (self.last, now, request.is_followed);
         self.has_spent_byte = false;
-        self.is_used |= !is_for_strangers(key);
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
@@ -105,7 +105,7 @@ impl Fence {
         let needs_probe = is_beyond_fences
             || deletes_records && !was_behind && self.ends_silence()
             || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
-        // Only a request that followed a silence can have been given up after the last answer was acknowledged.
+        // The answer to a request that it lay behind came after it was sent, and so will do.
         let needs_new_byte = !was_behind || self.previous.index < forgotten;
         needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO))
     }
@@ -113,7 +113,7 @@ impl Fence {
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
     pub fn probe_for_change(&self, now: Moment, fenced: &Fenced) -> Option<Probe> {
         let precedes = |since: Point, index| since.index < index && now - since.at >= YOUTH;
-        let needs_new_byte = self.previous.index < fenced.index;
+        let needs_new_byte = self.previous.index.max(self.present.index) < fenced.index;
         if precedes(self.waits_since, fenced.index)
             || precedes(self.quiet_since, fenced.namesake_deleted_at)
             || needs_new_byte && self.has_spent_byte
@@ -130,11 +130,6 @@ impl Fence {
     pub fn probe_for_offsets(&self, doubt: Doubt) -> Probe {
         let needs_new_byte = self.previous.tick < doubt.changed;
         self.probe(needs_new_byte.then_some(self.last), COMMIT_AWAITS_CLOSE * u32::from(doubt.looks_late))
-    }
-
-    /// Whether more requests lay behind the last one when it went in.
-    pub fn has_backlog(&self) -> bool {
-        self.has_next
     }
 
     pub fn sender(&self, connection: ConnectionId) -> Sender {

@@ -168,6 +168,8 @@ fn records_and_images_keep_their_bytes() {
         kind 35: 5b364cbe
         kind 36: f38d8826
         kind 37: da01c450
+        kind 39: 8642e786
+        kind 38: 02ce6283
         image: 712a3d09
     "#]]
     .assert_eq(&checksums);

@@ -31,14 +31,14 @@ pub struct LateRequests {
     pub without: Option<Rule>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Request {
     /// In the order of sending.
     number: u8,
     value: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Stage {
     #[default]
     Idle,
@@ -49,7 +49,7 @@ enum Stage {
 }
 
 /// The broker's clock counts arrivals and decisions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Connection {
     is_accepted: bool,
     is_closed: bool,
@@ -78,9 +78,10 @@ pub enum Step {
     Accept,
     Send(bool),
     GiveUp,
-    /// The broker answers a request that changes nothing.
-    Chat,
-    Arrive,
+    /// A request that changes nothing may have been answered just before.
+    Arrive {
+        follows_answer: bool,
+    },
     Judge,
     Acknowledge,
 }
@@ -133,9 +134,11 @@ impl LateRequests {
 
 impl State {
     fn answer(&mut self, at: usize, request: Request) {
-        self.connections[at].stage = Stage::Idle;
-        if !self.connections[at].is_closed {
-            self.confirmed = Some(request);
+        let connection = &mut self.connections[at];
+        if connection.is_closed {
+            *connection = Connection { is_accepted: true, is_closed: true, ..Connection::default() };
+        } else {
+            (connection.stage, connection.answered, self.confirmed) = (Stage::Idle, 0, Some(request));
         }
     }
 }
@@ -150,7 +153,16 @@ impl Model for LateRequests {
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
         use Step::*;
-        let steps = [Accept, Send(false), Send(true), GiveUp, Chat, Arrive, Judge, Acknowledge];
+        let steps = [
+            Accept,
+            Send(false),
+            Send(true),
+            GiveUp,
+            Arrive { follows_answer: false },
+            Arrive { follows_answer: true },
+            Judge,
+            Acknowledge,
+        ];
         actions.extend((0..CONNECTIONS).flat_map(|at| steps.map(|step| (at, step))));
     }
 
@@ -174,11 +186,9 @@ impl Model for LateRequests {
                 connection.stage = Stage::Sent(Request { number: state.sent, value });
             }
             (Step::GiveUp, stage) if stage != Stage::Idle => connection.is_closed = true,
-            (Step::Chat, Stage::Idle | Stage::Sent(_)) if is_accepted => {
-                connection.answered = state.clock;
-                connection.has_missed_bytes |= is_closed;
-            }
-            (Step::Arrive, Stage::Sent(request)) if is_accepted => {
+            (Step::Arrive { follows_answer }, Stage::Sent(request)) if is_accepted => {
+                connection.answered = if follows_answer { state.clock } else { 0 };
+                connection.has_missed_bytes |= is_closed && follows_answer;
                 state.clock += 1;
                 connection.stage = Stage::Arrived(request, state.clock);
                 if self.are_commits {
@@ -196,6 +206,8 @@ impl Model for LateRequests {
             }
             _ => return None,
         }
+        // The connections are all alike.
+        state.connections.sort();
         Some(state)
     }
 

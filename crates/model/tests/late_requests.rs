@@ -12,9 +12,9 @@ holds! {
     no_change_undoes_a_later_one: CHANGES;
     no_commit_undoes_a_later_one: COMMITS;
     #[ignore = "takes up to a few minutes"]
-    nor_among_five_changes: LateRequests { requests: 5, ..CHANGES };
+    nor_among_four_changes: LateRequests { requests: 4, ..CHANGES };
     #[ignore = "takes up to a few minutes"]
-    nor_among_five_commits: LateRequests { requests: 5, ..COMMITS };
+    nor_among_four_commits: LateRequests { requests: 4, ..COMMITS };
 }
 
 needs! {

@@ -284,7 +284,7 @@ impl Errands {
             let outcomes = Outcomes { steps: errand.outcomes.into_iter(), deleted_acls: errand.deleted_acls };
             connections.cancel_probe(connection);
             (errand.finish)(image, outcomes, connections);
-            if !errand.fenced.is_empty() && connections.fence(connection).is_some_and(|it| it.has_backlog()) {
+            if !errand.fenced.is_empty() && connections.fence(connection).is_some_and(|it| it.has_backlog) {
                 connections.hang_up(connection, "the requests behind a fenced one may be as old");
             }
         }

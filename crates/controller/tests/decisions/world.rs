@@ -91,6 +91,7 @@ impl World {
                 return replies;
             }
             self.commits += 1;
+            self.image.index += 1;
             let is_forced = decision
                 .records
                 .iter()

@@ -91,7 +91,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "a quota imposed" impose_a_quota,
     3 "a user admitted and turned out" pass_a_user,
     2 "a change given up, and delivered after a later one" give_up_a_change,
-    1 "a deletion given up, and delivered after a creation" give_up_a_deletion,
+    2 "a deletion given up, and delivered after a creation" give_up_a_deletion,
     1 "topic grown" grow_topic,
     2 "leader forced" force_leader,
     1 "group moved and deleted" pass_a_group,
