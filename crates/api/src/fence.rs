@@ -112,7 +112,8 @@ impl Fence {
 
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
     pub fn probe_for_change(&self, now: Moment, fenced: &Fenced) -> Option<Probe> {
-        let precedes = |since: Point, index| since.index < index && now - since.at >= YOUTH;
+        let heard_by = |index| if index <= self.last.index { self.last.at } else { now };
+        let precedes = |since: Point, index| since.index < index && heard_by(index) - since.at >= YOUTH;
         let needs_new_byte = self.previous.index.max(self.present.index) < fenced.index;
         if precedes(self.waits_since, fenced.index)
             || precedes(self.quiet_since, fenced.namesake_deleted_at)
