@@ -21,7 +21,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
-- [deletion](deletion.md): the leader decides what goes, by a date that most clocks agree on.
+- [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
+- [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 
@@ -84,6 +85,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
+- [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.

@@ -83,11 +83,15 @@ impl Offsets {
                 Some(old) => old.fence.after_commit(sender, is_member),
                 None => cx.fence_of_absent.after_first_commit(sender, is_member),
             };
-            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner, fence };
+            let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }
         Ok(())
+    }
+
+    pub fn commit_times(&self) -> impl Iterator<Item = Since> {
+        self.entries.values().map(|entry| entry.committed)
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {

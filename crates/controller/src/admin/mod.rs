@@ -10,6 +10,7 @@ mod quotas;
 mod size_limit;
 mod subjects;
 mod topics;
+mod versions;
 mod warrants;
 
 use std::net::IpAddr;
@@ -132,6 +133,7 @@ impl<'a> Desk<'a> {
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
             Admin::Gone { broker, since } => absentees::give_up_on_request(draft, broker, since),
+            Admin::RaiseVersion(to) => versions::raise(draft, to),
             Admin::RetireAddress(ip) => retire_address(draft, ip),
             Admin::SetCredential { user, hash, credential } => {
                 access::set_credential(draft, user, hash, credential)
