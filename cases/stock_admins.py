@@ -77,5 +77,7 @@ def stock_admins_take_turns(cluster):
                 errors = [error for _, error in calls if error]
                 if "SHOW" in os.environ or (errors and name != MAY_BE_REFUSED):
                     took_ms = 1000 * median(took for took, _ in calls)
-                    lines.append(f"{library}, {name}: {took_ms:.0f} ms, {len(errors)} of {len(calls)} fail {errors[:1]}")
+                    lines.append(
+                        f"{library}, {name}: {took_ms:.0f} ms, {len(errors)} of {len(calls)} fail {errors[:1]}"
+                    )
     return "\n".join(lines)
