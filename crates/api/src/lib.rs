@@ -43,8 +43,8 @@ use shoal_wire::messages::ApiKey;
 
 use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::MetadataCache;
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
 use crate::fence::Point;
 use crate::groups::Inquiries;
 use crate::handler::{Call, Handler};
@@ -248,10 +248,10 @@ impl Api {
     }
 
     /// For how long the connection's next request must be held back, before this is asked again. An operator's request
-    /// waits for an echo. A write that wants no answer waits for its quota, since it can be neither asked to pause nor refused.
+    /// waits for an echo. A write waits for its quota.
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
-        if request.pipelines() && !request.is_awaited_write() {
-            self.connections.producer_debt(now, connection, request)
+        if request.pipelines() {
+            ProduceQuota::delay(now, &mut self.connections, connection, request)
         } else if self.registered && request.awaits_echo() {
             let arrived = self.point(now);
             self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));

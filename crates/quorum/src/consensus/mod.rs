@@ -67,6 +67,8 @@ pub struct Consensus {
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
+    /// Its files are copies, and no voter on original ones has spoken to this run (`member/adoption.rs`).
+    is_unexplained_copy: bool,
     election: Election,
     leadership: Option<Leadership>,
     pub writer: Writer,
@@ -89,7 +91,7 @@ struct Peer {
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise, past, had_later_voters } = stored;
+        let Stored { state, log, promise, past, had_later_voters, has_copied_files } = stored;
         let mut consensus = Self {
             me,
             raft: learning::instance(me.id, log, promise),
@@ -108,6 +110,7 @@ impl Consensus {
             is_roll_complete: false,
             witnessed: None,
             aside: false,
+            is_unexplained_copy: has_copied_files,
             election: Election::new(seed, now),
             leadership: None,
             writer,
@@ -170,6 +173,15 @@ impl Consensus {
         self.began_blank |= self.had_later_voters;
     }
 
+    pub fn awaits_adoption(&self) -> bool {
+        self.past.is_copy && self.is_unexplained_copy && self.is_voter()
+    }
+
+    pub fn take_for_original(&mut self) {
+        self.past.is_copy = false;
+        self.writer.note_change(None);
+    }
+
     /// An operator has said that our log is all that there is.
     pub fn give_up_forgotten(&mut self) {
         self.began_blank = false;
@@ -191,7 +203,7 @@ impl Consensus {
     }
 
     fn is_willing(&self, now: Moment) -> bool {
-        !self.aside && !self.writer.is_stuck(now)
+        !self.aside && !self.awaits_adoption() && !self.writer.is_stuck(now)
     }
 
     fn promise(&self) -> Promise {
@@ -256,6 +268,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
+        self.is_unexplained_copy &= blank || past.is_copy || to != Some(self.me.incarnation);
         peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);

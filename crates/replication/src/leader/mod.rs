@@ -12,6 +12,7 @@ mod in_sync;
 mod lease;
 mod overhang;
 mod progress;
+mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
@@ -28,6 +29,7 @@ use self::drought::Drought;
 use self::lease::Renewals;
 pub use self::lease::{Arrival, Lease};
 use self::progress::{Durability, Feed, Progress};
+use self::retries::Doubted;
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
@@ -54,6 +56,7 @@ pub struct Leader {
     pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
+    doubted: Vec<Doubted>,
     confirmations: Confirmations,
     renewals: Renewals,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
@@ -78,8 +81,6 @@ struct Waiting {
     since: Moment,
     /// The broker's last round when it was taken.
     round: u64,
-    /// A retry of what the log held already shows nothing about who leads now.
-    is_new: bool,
 }
 
 impl Leader {
@@ -105,6 +106,7 @@ impl Leader {
             followers: SmallVec::new(),
             acknowledged: 0,
             waiting: VecDeque::new(),
+            doubted: Vec::new(),
             confirmations: Confirmations::default(),
             renewals: Renewals::default(),
             proposal: None,
@@ -167,7 +169,7 @@ impl Leader {
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
         let check = cx.log(self.id).check_batch(batch.header());
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
     }
 
     pub fn append_first(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -175,7 +177,7 @@ impl Leader {
             SequenceCheck::OutOfOrder => SequenceCheck::Next,
             check => check,
         };
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
     }
 
     pub fn append_replacement(
@@ -185,7 +187,7 @@ impl Leader {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let check = cx.log(self.id).check_replacement(batch.header());
-        self.take(cx, batch, check, waiter)
+        self.examine(cx, batch, check, SequenceCheck::Next, waiter)
     }
 
     fn take(
@@ -206,9 +208,9 @@ impl Leader {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                let written = Written { base_offset, max_timestamp };
+                let written = Written { base_offset, max_timestamp, is_new: false };
                 let (since, round) = (cx.now.at, cx.rounds);
-                self.waiting.insert(place, Waiting { end, waiter, written, since, round, is_new: false });
+                self.waiting.insert(place, Waiting { end, waiter, written, since, round });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
@@ -254,8 +256,8 @@ impl Leader {
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
-        let written = Written { base_offset, max_timestamp };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds, is_new: true });
+        let written = Written { base_offset, max_timestamp, is_new: true };
+        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
@@ -278,7 +280,7 @@ impl Leader {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
             let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
-            if let Some(round) = committed.rev().find(|write| write.is_new).map(|write| write.round) {
+            if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
                 self.extend_lease(round);
             }
         }
@@ -316,7 +318,7 @@ impl Leader {
     /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
-            if done.is_new {
+            if done.written.is_new {
                 self.drought.end();
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
@@ -329,7 +331,9 @@ impl Leader {
     }
 
     fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {
-        cx.notices.extend(self.waiting.drain(..).map(|write| Notice::Written(write.waiter, Err(refusal))));
+        let waiters =
+            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
+        cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
     pub fn step_down(mut self, cx: &mut Context) {
