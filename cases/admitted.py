@@ -3,16 +3,15 @@
 import signal
 import struct
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from clients import cut_power
 from confluent_kafka import Producer
-from doors import PASSWORD, dial, do, locked, login
-from promises import commit, committed, write_error
+from doors import PASSWORD, do, locked
+from promises import write_error
 from quorums import DAY, ONE, put, set_retention
-from replicas import asking, eight_brokers, place, readable
-from rig import FAULT, LIBC, NO_ANSWER, about, ask, batch, case, connect, frame, host, hundred_records, lost, put_back, sh, string, until
+from replicas import eight_brokers, place, readable
+from rig import FAULT, LIBC, NO_ANSWER, ask, batch, case, host, hundred_records, lost, put_back, sh, string, until
 
 
 @case
@@ -130,19 +129,6 @@ def stuck_leader_gives_no_error(cluster):
         return f"no Kafka error came, and the connection ended after {time.monotonic() - began:.1f} s"
     finally:
         LIBC.ptrace(17, thread, 0, 0)  # detach
-
-
-@case
-def old_password_behind_a_cut(cluster):
-    """P87. A password is changed while one broker is cut off from the others, and tried there 20 s later."""
-    cluster.segment(3), locked(cluster, 3)
-    FAULT and cluster.cut([3])
-    time.sleep(6)
-    with asking(cluster, [1, 2]):
-        assert until(20, lambda: cluster.cli("user set good", PASSWORD + "-new").returncode == 0)
-    time.sleep(20)
-    with suppress(*NO_ANSWER):
-        return login(dial(3), "good") and "the old password logs in, 20 s after it was changed"
 
 
 @case

@@ -43,8 +43,8 @@ use shoal_wire::messages::ApiKey;
 
 use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::MetadataCache;
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
 use crate::connections::{Connections, Responder};
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
 use crate::fence::Point;
 use crate::groups::Inquiries;
 use crate::handler::{Call, Handler};

@@ -264,11 +264,13 @@ pub struct Done {
     /// The log index from which images show the outcome.
     pub index: u64,
     pub deleted_acls: Vec<Acl>,
+    /// If it has taken a password or a right away, the brokers that have not said that they know.
+    pub unheard: Vec<BrokerId>,
 }
 
 impl Done {
     pub fn at(index: u64) -> Self {
-        Self { index, deleted_acls: Vec::new() }
+        Self { index, deleted_acls: Vec::new(), unheard: Vec::new() }
     }
 }
 

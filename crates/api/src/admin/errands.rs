@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Account, Moment, Now, Shares};
+use shoal_base::{Account, BrokerId, Moment, Now, Shares};
 use shoal_metadata::{Acl, Admin, Author, Done, Fenced, Image, NewPartitions, Reply, Topic, Warrant};
 use shoal_wire::{Encodable, ErrorCode};
 
@@ -32,6 +32,8 @@ pub(crate) struct Outcomes {
     steps: std::vec::IntoIter<Result<(), Failure>>,
     /// By all the steps together.
     pub deleted_acls: Vec<Acl>,
+    /// The brokers that may not know of a password or a right that any step has taken away.
+    pub unheard: BTreeSet<BrokerId>,
 }
 
 impl Outcomes {
@@ -50,6 +52,7 @@ struct Errand {
     /// A step that the controller has not answered shows a time-out.
     outcomes: Vec<Result<(), Failure>>,
     deleted_acls: Vec<Acl>,
+    unheard: BTreeSet<BrokerId>,
     /// The tokens of its steps start here.
     first_token: u64,
     /// Its steps that the controller has yet to answer, and one more while it is held.
@@ -138,6 +141,7 @@ impl Errands {
                 fenced: Vec::new(),
                 outcomes,
                 deleted_acls: Vec::new(),
+                unheard: BTreeSet::new(),
                 first_token,
                 unanswered,
                 held_until: Moment::START,
@@ -197,9 +201,10 @@ impl Errands {
         self.steps.change(errand.account, 1, 0);
         errand.fenced.extend(reply.as_mut().err().and_then(|refusal| Some((token, *refusal.fenced.take()?))));
         errand.outcomes[(token - errand.first_token) as usize] = reply
-            .map(|Done { index, deleted_acls }| {
+            .map(|Done { index, deleted_acls, unheard }| {
                 errand.index = errand.index.max(index);
                 errand.deleted_acls.extend(deleted_acls);
+                errand.unheard.extend(unheard);
             })
             .map_err(Failure::from);
         self.count_answer(connection);
@@ -281,7 +286,11 @@ impl Errands {
                     *outcome = Err(timed_out());
                 }
             }
-            let outcomes = Outcomes { steps: errand.outcomes.into_iter(), deleted_acls: errand.deleted_acls };
+            let outcomes = Outcomes {
+                steps: errand.outcomes.into_iter(),
+                deleted_acls: errand.deleted_acls,
+                unheard: errand.unheard,
+            };
             connections.cancel_probe(connection);
             (errand.finish)(image, outcomes, connections);
             if !errand.fenced.is_empty() && connections.fence(connection).is_some_and(|it| it.has_backlog) {

@@ -12,6 +12,7 @@ use shoal_wire::messages::{
     DescribeAclsResponse,
 };
 
+use super::unheard::Success;
 use crate::Api;
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
@@ -61,12 +62,12 @@ impl Handler for CreateAclsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let step = |asked| enforced(api).and_then(|()| creation(asked)).map(Admin::CreateAcl);
         let steps = self.creations.iter().map(step).collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
-            let results = self.creations.iter().map(|_| outcomes.take()).map(|outcome| {
-                AclCreationResult::default()
-                    .with_error_code(outcome.code())
-                    .with_error_message(outcome.message())
-            });
+        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+            let success = Success::despite(image, &outcomes.unheard);
+            let results =
+                self.creations.iter().map(|_| success.unless(&outcomes.take())).map(|(code, message)| {
+                    AclCreationResult::default().with_error_code(code).with_error_message(message)
+                });
             CreateAclsResponse::default().with_results(results.collect())
         });
     }
@@ -88,7 +89,8 @@ impl Handler for DeleteAclsRequest {
             filter(asked)
         }));
         let steps = filters.iter().map(|filter| filter.clone().map(Admin::DeleteAcls)).collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+            let success = Success::despite(image, &outcomes.unheard);
             outcomes.deleted_acls.sort();
             let results = filters.into_iter().map(|filter| {
                 let outcome = outcomes.take().and(filter);
@@ -96,9 +98,10 @@ impl Handler for DeleteAclsRequest {
                 let acls = outcome
                     .iter()
                     .flat_map(|filter| outcomes.deleted_acls.iter().filter(|acl| filter.matches(acl)));
+                let (code, message) = success.unless(&outcome);
                 DeleteAclsFilterResult::default()
-                    .with_error_code(outcome.code())
-                    .with_error_message(outcome.message())
+                    .with_error_code(code)
+                    .with_error_message(message)
                     .with_matching_acls(acls.cloned().map(deleted).collect())
             });
             DeleteAclsResponse::default().with_filter_results(results.collect())

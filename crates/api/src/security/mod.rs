@@ -11,6 +11,7 @@ mod password_checks;
 mod policy;
 mod proof_verdicts;
 mod rights;
+mod unheard;
 mod users;
 
 pub(crate) use guards::Guarded;

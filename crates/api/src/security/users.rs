@@ -18,6 +18,7 @@ use shoal_wire::messages::{
 use shoal_wire::{ErrorCode, StrBytes};
 
 use super::acls::enforced;
+use super::unheard::Success;
 use crate::Api;
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
@@ -86,13 +87,14 @@ impl Handler for AlterUserScramCredentialsRequest {
                 new.map_or(Ok(()), |_| enforced(api)).map(|()| step)
             });
         let steps = steps.collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+            let success = Success::despite(image, &outcomes.unheard);
             let results = mentions.into_keys().map(|user| {
-                let outcome = outcomes.take();
+                let (code, message) = success.unless(&outcomes.take());
                 AlterUserScramCredentialsResult::default()
                     .with_user(user)
-                    .with_error_code(outcome.code())
-                    .with_error_message(outcome.message())
+                    .with_error_code(code)
+                    .with_error_message(message)
             });
             AlterUserScramCredentialsResponse::default().with_results(results.collect())
         });

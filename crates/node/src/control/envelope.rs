@@ -50,6 +50,10 @@ pub enum Letter {
     IdInUse(SocketAddr),
     /// A copy of a datagram, since those do not seem to get through.
     Datagram(shoal_membership::Message),
+    /// Asks for `Index`.
+    AskIndex,
+    /// How far the sender has applied the metadata log.
+    Index(u64),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

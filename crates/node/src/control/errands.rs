@@ -19,6 +19,8 @@ pub struct Errands {
 struct Open {
     admin: Admin,
     warrant: Option<Warrant>,
+    /// Whether it takes a password or a right away.
+    revokes: bool,
     expires: Moment,
     state: State,
 }
@@ -34,18 +36,20 @@ pub enum Step {
 }
 
 impl Errands {
-    pub fn add(&mut self, now: Moment, token: u64, admin: Admin, warrant: Option<Warrant>) {
-        self.open
-            .insert(token, Open { admin, warrant, expires: now + TIME_LIMIT, state: State::SendAt(now) });
+    pub fn add(&mut self, now: Moment, token: u64, admin: Admin, warrant: Option<Warrant>, revokes: bool) {
+        self.open.insert(
+            token,
+            Open { admin, warrant, revokes, expires: now + TIME_LIMIT, state: State::SendAt(now) },
+        );
     }
 
-    /// Returns the reply if a client still waits for it.
-    pub fn handle_reply(&mut self, now: Moment, token: u64, reply: Option<Reply>) -> Option<Reply> {
+    /// Returns the reply if a client still waits for it, and whether its request revokes.
+    pub fn handle_reply(&mut self, now: Moment, token: u64, reply: Option<Reply>) -> Option<(Reply, bool)> {
         if reply.is_none() {
             self.open.get_mut(&token)?.state = State::SendAt(now + AFTER_WRONG_ADDRESS);
             return None;
         }
-        self.open.remove(&token).and(reply)
+        reply.zip(self.open.remove(&token).map(|open| open.revokes))
     }
 
     pub fn poll(&mut self, now: Moment, controller: Option<Sender>) -> Vec<Step> {

@@ -9,7 +9,7 @@ use shoal_metadata::Request;
 
 use super::echoes::Echo;
 use super::envelope::{Envelope, Letter};
-use super::{ControlOutput, ControlPlane};
+use super::{ControlOutput, ControlPlane, revocations};
 use crate::{FromData, ToData};
 
 pub enum ControlInput {
@@ -71,7 +71,8 @@ impl ControlPlane {
                 self.ask(now, request)
             }
             ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
-                self.errands.add(now.at, token, admin, warrant)
+                let revokes = revocations::revokes(self.quorum.image(), &admin);
+                self.errands.add(now.at, token, admin, warrant, revokes)
             }
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Reverted) => self.outputs.push(super::exit_of_a_reverted_run()),
@@ -150,11 +151,23 @@ impl ControlPlane {
                 None => self.send(now, from, Letter::AdminReply(errand, None)),
             },
             Letter::AdminReply(errand, reply) if errand.origin == self.me => {
-                if let Some(reply) = self.errands.handle_reply(now.at, errand.token, reply) {
-                    self.outputs.push(ControlOutput::Data(ToData::AdminReply(errand.token, reply)));
+                match self.errands.handle_reply(now.at, errand.token, reply) {
+                    Some((Ok(done), true)) => {
+                        self.revocations.hold(now.at, errand.token, done);
+                        self.stirred = true;
+                    }
+                    Some((reply, _)) => {
+                        self.outputs.push(ControlOutput::Data(ToData::AdminReply(errand.token, reply)))
+                    }
+                    None => {}
                 }
             }
             Letter::AdminReply(..) => {}
+            Letter::AskIndex => self.send(now, from, Letter::Index(self.image().index)),
+            Letter::Index(index) => {
+                self.revocations.handle_index(from.id, index);
+                self.stirred = true;
+            }
             Letter::Echo(Echo { to, number, index, issued }) if to == self.me => {
                 self.outputs.push(ControlOutput::Data(match issued {
                     Some(issued) => ToData::EchoForAdmin { number, index, issued },

@@ -13,6 +13,7 @@ mod inputs;
 mod life;
 mod office;
 mod refusals;
+mod revocations;
 mod tickles;
 mod vitals;
 
@@ -38,6 +39,7 @@ use self::hang_ups::HangUps;
 pub use self::inputs::ControlInput;
 use self::life::{Circumstances, Life};
 use self::office::Office;
+use self::revocations::Revocations;
 use self::tickles::Tickles;
 use self::vitals::Vitals;
 use crate::{Config, ToData};
@@ -88,6 +90,7 @@ pub struct ControlPlane {
     hang_ups: HangUps,
     refusals: refusals::RefusalReports,
     errands: Errands,
+    revocations: Revocations,
     detour: Detour,
     clock: Clock,
     age: AgeClock,
@@ -127,6 +130,7 @@ impl ControlPlane {
             vitals: Vitals::default(),
             hang_ups: HangUps::default(),
             errands: Errands::default(),
+            revocations: Revocations::default(),
             detour: Detour::default(),
             clock: Clock::default(),
             serving: false,
@@ -228,6 +232,7 @@ impl ControlPlane {
             self.poll_addresses(now);
             self.poll_life(now, stall.is_some());
             self.poll_errands(now);
+            self.poll_revocations(now);
             self.poll_office(now);
         }
         let steps = self.tickles.poll(now.at, self.quorum.image(), |ip| self.addresses.holds(ip));
@@ -249,6 +254,7 @@ impl ControlPlane {
             self.addresses.deadline(),
             self.tickles.deadline(),
             self.errands.deadline(self.polled_at),
+            self.revocations.deadline(),
             Some(self.vitals.deadline(self.polled_at)),
         ])
     }
@@ -432,6 +438,17 @@ impl ControlPlane {
                 }
                 errands::Step::Fail(token, reply) => {
                     self.outputs.push(ControlOutput::Data(ToData::AdminReply(token, reply)));
+                }
+            }
+        }
+    }
+
+    fn poll_revocations(&mut self, now: Now) {
+        for step in self.revocations.poll(now.at, self.quorum.image()) {
+            match step {
+                revocations::Step::AskIndex(of) => self.send(now, of, Letter::AskIndex),
+                revocations::Step::Reply(token, done) => {
+                    self.outputs.push(ControlOutput::Data(ToData::AdminReply(token, Ok(done))));
                 }
             }
         }

@@ -102,7 +102,7 @@ impl Office {
         }
         let address = |(token, outcome): (_, Result<(), _>)| {
             let deleted_acls = self.deleted_acls.remove(&token).unwrap_or_default();
-            Some((self.errands.remove(&token)?, outcome.map(|()| Done { index, deleted_acls })))
+            Some((self.errands.remove(&token)?, outcome.map(|()| Done { deleted_acls, ..Done::at(index) })))
         };
         due.into_iter().filter_map(address).collect()
     }

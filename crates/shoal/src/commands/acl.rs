@@ -14,6 +14,7 @@ use shoal_client::{Client, Error, Target, check};
 use shoal_metadata::words::count;
 use shoal_metadata::{Operation, ResourceKind};
 
+use super::unheard::Unheard;
 use crate::print::Table;
 
 // Kafka's numbers.
@@ -158,10 +159,12 @@ fn principal(user: &str) -> String {
 
 async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     let request = CreateAclsRequest::default().with_creations(acls);
+    let unheard = Unheard::default();
     let adding = client.call(Target::Any, &request, |response| {
-        response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
+        response.results.iter().try_for_each(|it| unheard.check(it.error_code, it.error_message.as_deref()))
     });
     adding.await?;
+    unheard.tell()?;
     Ok(format!("Added {}.", count(request.creations.len(), "ACL")))
 }
 
@@ -203,10 +206,12 @@ async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
             .with_pattern_type_filter(acl.resource_pattern_type)
     });
     let request = DeleteAclsRequest::default().with_filters(filters.collect());
+    let unheard = Unheard::default();
     let removing = client.change(Target::Any, &request, |response| {
         let results = response.filter_results.iter();
-        let removed = results
-            .map(|it| check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len()));
+        let removed = results.map(|it| {
+            unheard.check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len())
+        });
         match removed.sum::<shoal_client::Result<usize>>()? {
             0 => Err(Error::Refused {
                 code: ResponseError::ResourceNotFound,
@@ -215,7 +220,9 @@ async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
             removed => Ok(removed),
         }
     });
-    Ok(format!("Removed {}.", count(removing.await?, "ACL")))
+    let removed = removing.await?;
+    unheard.tell()?;
+    Ok(format!("Removed {}.", count(removed, "ACL")))
 }
 
 async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {

@@ -20,6 +20,7 @@ mod seeds;
 mod settings;
 mod status;
 mod topic;
+mod unheard;
 mod up;
 mod user;
 

@@ -13,6 +13,7 @@ use serde::Serialize;
 use shoal_auth::{Credential, Hash, Password};
 use shoal_client::{Client, Error, Mechanism, Target, check};
 
+use super::unheard::Unheard;
 use crate::print::{self, Table};
 
 pub type Args = super::Family<Action>;
@@ -44,6 +45,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
     if connect.mechanism != Mechanism::Scram(Hash::Sha512) {
         hashes.reverse();
     }
+    let unheard = Unheard::default();
     connect.run(async |client| match action.unwrap_or(Action::List) {
         Action::List => format.show(&users(&client).await?, |users| {
             let mut table = Table::new(&["user", "logs in by"]);
@@ -60,18 +62,20 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             // Kafka's protocol changes one mechanism of a user at a time.
             for hash in hashes {
                 match wanted.contains(&hash) {
-                    true => set(&client, &name, hash, &password).await?,
-                    false => _ = delete(&client, &name, hash).await?,
+                    true => set(&client, &unheard, &name, hash, &password).await?,
+                    false => _ = delete(&client, &unheard, &name, hash).await?,
                 }
             }
+            unheard.tell()?;
             format.done(format!("{name} can log in, and do what `shoal acl` allows it."))
         }
         Action::Delete { name } => {
             let mut existed = false;
             for hash in hashes {
-                existed |= delete(&client, &name, hash).await?;
+                existed |= delete(&client, &unheard, &name, hash).await?;
             }
             ensure!(existed, "there is no user {name}; see `shoal user list`");
+            unheard.tell()?;
             format.done(format!("Deleted {name}."))
         }
     })
@@ -83,7 +87,13 @@ async fn held_by(client: &Client, name: &str) -> shoal_client::Result<Vec<Hash>>
     Ok(Hash::ALL.into_iter().filter(is_held).collect())
 }
 
-async fn set(client: &Client, name: &str, hash: Hash, password: &Password) -> shoal_client::Result<()> {
+async fn set(
+    client: &Client,
+    unheard: &Unheard,
+    name: &str,
+    hash: Hash,
+    password: &Password,
+) -> shoal_client::Result<()> {
     let (mut salt, iterations) = (vec![0; 32], Credential::USUAL_ITERATIONS);
     getrandom::fill(&mut salt).expect("the system supplies randomness");
     let new = ScramCredentialUpsertion::default()
@@ -92,14 +102,15 @@ async fn set(client: &Client, name: &str, hash: Hash, password: &Password) -> sh
         .with_iterations(iterations.get() as i32)
         .with_salted_password(hash.stretch(password, &salt, iterations).into())
         .with_salt(salt.into());
-    alter(client, AlterUserScramCredentialsRequest::default().with_upsertions(vec![new])).await
+    alter(client, unheard, AlterUserScramCredentialsRequest::default().with_upsertions(vec![new])).await
 }
 
 /// Whether the user had such a password, or may have had it before an attempt whose answer was lost. Only the controller knows, so it is always asked.
-async fn delete(client: &Client, name: &str, hash: Hash) -> shoal_client::Result<bool> {
+async fn delete(client: &Client, unheard: &Unheard, name: &str, hash: Hash) -> shoal_client::Result<bool> {
     let old =
         ScramCredentialDeletion::default().with_name(name.to_owned().into()).with_mechanism(hash.number());
-    match alter(client, AlterUserScramCredentialsRequest::default().with_deletions(vec![old])).await {
+    match alter(client, unheard, AlterUserScramCredentialsRequest::default().with_deletions(vec![old])).await
+    {
         Err(error) if error.code() == Some(ResponseError::ResourceNotFound) => {
             Ok(matches!(error, Error::Unsure(_)))
         }
@@ -127,9 +138,13 @@ async fn users(client: &Client) -> shoal_client::Result<Vec<User>> {
     listing.await
 }
 
-async fn alter(client: &Client, request: AlterUserScramCredentialsRequest) -> shoal_client::Result<()> {
+async fn alter(
+    client: &Client,
+    unheard: &Unheard,
+    request: AlterUserScramCredentialsRequest,
+) -> shoal_client::Result<()> {
     let altering = client.change(Target::Any, &request, |response| {
-        response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
+        response.results.iter().try_for_each(|it| unheard.check(it.error_code, it.error_message.as_deref()))
     });
     altering.await
 }

@@ -30,6 +30,13 @@ impl Sim {
     /// Asks this broker, once, to make or to delete a user.
     pub async fn set_user(&self, at: BrokerId, user: &str, is_wanted: bool) -> Result<(), Trouble> {
         info!("* user {user} is {}", if is_wanted { "made" } else { "deleted" });
+        outcome(
+            self.connect(at).call(&Self::user_request(user, is_wanted), 0, secs(2)).await?.results[0]
+                .error_code,
+        )
+    }
+
+    pub fn user_request(user: &str, is_wanted: bool) -> AlterUserScramCredentialsRequest {
         let (hash, mut request) = (Hash::Sha256, AlterUserScramCredentialsRequest::default());
         if is_wanted {
             let made = add(&mut request.upsertions);
@@ -40,7 +47,7 @@ impl Sim {
             let deleted = add(&mut request.deletions);
             (deleted.name, deleted.mechanism) = (text(user), hash.number());
         }
-        outcome(self.connect(at).call(&request, 0, secs(2)).await?.results[0].error_code)
+        request
     }
 
     /// Asks any broker, once, to let the user do anything with this topic or group.

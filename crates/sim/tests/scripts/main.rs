@@ -31,6 +31,7 @@ mod own_word;
 mod quotas;
 mod refusals;
 mod replicas;
+mod revocations;
 mod slow_brokers;
 mod stalls;
 mod starvation;

@@ -78,20 +78,6 @@ fn a_user_logs_in_while_no_voter_is_heard() {
 }
 
 #[test]
-#[should_panic(expected = "a deleted user logs in at a broker that is cut off")]
-fn cut_off_broker_keeps_acls() {
-    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
-        let controller = sim.controller().unwrap();
-        sim.set_user(controller, "ann", true).await.unwrap();
-        sim.sleep(secs(1)).await;
-        sim.cut(&[A, B, C], &sim.voters());
-        sim.set_user(controller, "ann", false).await.unwrap();
-        sim.sleep(secs(1)).await;
-        assert!(sim.log_in(A, "ann").await.is_err(), "a deleted user logs in at a broker that is cut off");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the restarted replica leads in place of a useless leader")]
 fn demoted_leader_keeps_it() {
     apart(async |sim| {
