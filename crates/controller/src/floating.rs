@@ -94,6 +94,7 @@ impl Floating {
             false => Request::Register {
                 registration: claim.registration.clone(),
                 replaces: claim.replaces,
+                is_heir: claim.is_heir,
                 versions: claim.versions,
             },
         })

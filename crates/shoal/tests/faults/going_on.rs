@@ -7,11 +7,15 @@ use crate::rig::{Broker, Cluster, Probe, Setup, under_load, wait_for};
 
 /// Every partition of the load takes writes again in time, and the broker's copies have been vouched for.
 fn assert_resumes(cluster: &mut Cluster, restarted: &[Broker]) {
+    assert_resumes_after(cluster, restarted[0], |cluster| cluster.start(restarted));
+}
+
+fn assert_resumes_after(cluster: &mut Cluster, at: Broker, remedy: impl FnOnce(&mut Cluster)) {
     let start = Instant::now();
-    cluster.start(restarted);
+    remedy(cluster);
     cluster.await_members();
-    cluster.await_writes(restarted[0]);
-    await_status(cluster, restarted[0], "Every partition takes writes");
+    cluster.await_writes(at);
+    await_status(cluster, at, "Every partition takes writes");
     assert!(start.elapsed() <= FAILOVER, "writes resumed only after {:?}", start.elapsed());
 }
 
@@ -31,7 +35,27 @@ fn await_status(cluster: &Cluster, broker: Broker, words: &str) -> String {
 
 #[test]
 fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
+    let go_unattended = |cluster: &Cluster| _ = cluster.run(0, "settings set auto.gone.after.ms=3000");
+    restart_beside_a_killed_voter(go_unattended, |cluster| assert_resumes(cluster, &[0, 1]));
+}
+
+#[test]
+fn under_the_defaults_only_a_blackout_of_both_needs_the_operator() {
+    restart_beside_a_killed_voter(
+        |_| {},
+        |cluster| {
+            cluster.start(&[0, 1]);
+            await_status(cluster, 0, "`shoal gone 2`");
+            cluster.await_alert("ShoalWaitsForBroker");
+            await_status(cluster, 1, "waiting for voters 2 to return");
+            assert_resumes_after(cluster, 0, |cluster| _ = cluster.run(1, "gone 2 --yes"));
+        },
+    );
+}
+
+fn restart_beside_a_killed_voter(prepare: fn(&Cluster), end_blackout: fn(&mut Cluster)) {
     under_load(Setup::of(3), |cluster| {
+        prepare(cluster);
         cluster.back_up(0);
         cluster.assert_failover(&[2], FAILOVER, Cluster::kill);
         let has_anchors = |broker| cluster.log_of(broker).contains("the quorum now rests on");
@@ -43,7 +67,7 @@ fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
         cluster.disk(0).restore();
         assert_resumes(cluster, &[0]);
         cluster.cut_power(&[0, 1]);
-        assert_resumes(cluster, &[0, 1]);
+        end_blackout(cluster);
         cluster.start(&[2]);
     });
 }

@@ -4,6 +4,8 @@ use std::fs;
 use std::io::Write;
 use std::process::{Command, Stdio};
 
+use shoal_view::Status;
+
 use super::cluster::client_address;
 use super::{Broker, Cluster, wait_for};
 
@@ -56,4 +58,33 @@ fn sorted_lines(text: &str) -> Vec<String> {
 /// So many values, in sorted order.
 pub fn values(prefix: &str, count: usize) -> Vec<String> {
     (0..count).map(|number| format!("{prefix}{number:05}")).collect()
+}
+
+/// How restarted brokers come to go on without an absent one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    Setting,
+    /// Under the defaults.
+    Command,
+}
+
+impl Way {
+    pub fn prepare(self, cluster: &Cluster) {
+        if self == Self::Setting {
+            cluster.run(0, "settings set auto.gone.after.ms=3000");
+        }
+    }
+
+    pub fn go_on_without(self, cluster: &Cluster, absent: Broker) {
+        if self == Self::Command {
+            let at = cluster.running()[0];
+            // All that are to count must have started.
+            wait_for("the wait is told", || {
+                let is_told = |it: Status| it.awaited == [absent] || it.is_current();
+                cluster.running().iter().all(|&it| cluster.status_at(it).is_some()).then_some(())?;
+                cluster.status_at(at).is_some_and(is_told).then_some(())
+            });
+            cluster.run(at, &format!("gone {absent} --yes"));
+        }
+    }
 }
