@@ -17,8 +17,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
-    LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FloatingIp,
+    Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -64,6 +64,8 @@ pub struct Image {
     /// The active cluster version.
     #[serde(skip)]
     pub version: Version,
+    #[serde(skip)]
+    pub fences: Fences,
 }
 
 impl Image {
@@ -79,6 +81,7 @@ impl Image {
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
+        records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records
     }
 
@@ -414,6 +417,10 @@ impl Image {
             Record::LossRaised(event) => {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);
+            }
+            Record::FencesRestated(fences) => self.fences = *fences,
+            Record::Decided { index, author, subjects } => {
+                subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
             }
             Record::LossesAcknowledged(through) => self.losses.acknowledge(through),
         }
