@@ -6,7 +6,7 @@ import pty
 import subprocess
 import time
 
-from admitted import snapshots
+from admitted import setting_after_snapshots, snapshots
 from quorums import ONE, cli_at, place, put, voters
 from rig import FAULT, case, host, hundred_records, lost, until
 
@@ -62,6 +62,23 @@ def four_snapshots_wait_for_the_fifth(cluster):
     cluster.start(5)
     cluster.healthy()
     return lost(cluster, "later", 1)
+
+
+def unseen_after_gone(cluster, more):
+    stands = setting_after_snapshots(cluster, more, by_command=True)
+    return not stands and cluster.healthy(5) and "a confirmed setting is gone, and it is Healthy"
+
+
+@case
+def gone_voter_returns_with_one_decision(cluster):
+    """The voter that was said to be gone had the only copy of a decision, and must raise the alarm."""
+    return unseen_after_gone(cluster, 0)
+
+
+@case
+def gone_voter_returns_with_three_decisions(cluster):
+    """The same with three."""
+    return unseen_after_gone(cluster, 2)
 
 
 @case

@@ -50,9 +50,10 @@ def power_cut_beside_silent_voter(cluster):
     return not put(cluster, "t", ONE, 20) and "two brokers of three are up, and take no write for 20 s"
 
 
-def snapshots(cluster, brokers, meanwhile, others=(), pause_s=0):
+def snapshots(cluster, brokers, meanwhile, others=(), pause_s=0, unattended=False):
     """After a blackout of five, these brokers start from snapshots of their devices that lack what was done meanwhile."""
     cluster.grow(5), place(cluster, "t", [1, 2, 3])
+    unattended and cluster.go_unattended()
     assert put(cluster, "t", batch(b"k", b"v", 100))
     time.sleep(3)
     for broker in brokers:
@@ -74,10 +75,11 @@ def two_snapshots_outvote(cluster):
     return lost(cluster, "t", 110)
 
 
-def setting_after_snapshots(cluster, more):
+def setting_after_snapshots(cluster, more, by_command=False):
     """Whether a longer retention stands. Four voters come back from snapshots that lack it, and the fifth starts 15 s later."""
     later = lambda: all(set_retention(1, 1_234_567_890 + n) for n in range(more + 1))
-    snapshots(cluster, [1, 2, 4, 5], later, pause_s=3)
+    snapshots(cluster, [1, 2, 4, 5], later, pause_s=3, unattended=not by_command)
+    by_command and cluster.go_on_without(3)
     time.sleep(15), cluster.start(3), time.sleep(15)
     described = lambda: ask(1, 32, 1, struct.pack(">ib", 1, 2) + string("t") + struct.pack(">ib", -1, 0)).data
     assert until(20, lambda: b"retention.ms" in described())

@@ -45,13 +45,14 @@ def held_by(broker):
 
 
 @case
-def two_histories_among_many(cluster):
+def two_histories_among_many(cluster, by_command=False):
     """`two-histories-one-epoch` with 3000 partitions. The control puts the last broker back too."""
     everyone = range(1, 6)
     cluster.grow(5), time.sleep(3)
     layout = array([struct.pack(">5i", it, 3, 1, 2, 5) for it in range(COUNT)])
     ask(1, 19, 2, array([string("t") + struct.pack(">ih", -1, -1) + layout + array([])]) + struct.pack(">ib", 20000, 0), 25)
     cluster.cli("settings set auto.leader.rebalance.enable=false")
+    by_command or cluster.go_unattended()
     write_all(cluster, b"BASE", 1), time.sleep(2), cluster.end(*everyone)
     restored = everyone[:-1] if FAULT else everyone
     [sh(f"cp -a {cluster.data(broker)} {cluster.folder}/{broker}.snapshot") for broker in restored]
@@ -60,6 +61,7 @@ def two_histories_among_many(cluster):
     write_all(cluster, b"LOST", 5), time.sleep(2), cluster.end(*everyone)
     [put_back(cluster.data(broker), cluster.folder / f"{broker}.snapshot") for broker in restored]
     [cluster.start(broker) for broker in everyone[:-1]]
+    by_command and cluster.go_on_without(5)
     write_all(cluster, b"NEW!", 5), write_all(cluster, b"MORE", 1)
     cluster.start(5), look_through(cluster, 1), time.sleep(15), cluster.cli("losses acknowledge")
     if not cluster.healthy(3):  # the runbook: "Stop it, move its `metadata` folder away, and start it again"
@@ -72,3 +74,9 @@ def two_histories_among_many(cluster):
     assert len(served) > COUNT * 0.9, f"broker 5 leads only {len(served)}"
     wrong = {partition: words for partition, words in served.items() if words != ("BASE", "NEW!", "MORE")}
     return wrong and f"Healthy, {files} logs were set aside, and {len(wrong)} of {len(served)} partitions have lost acknowledged records: {[*wrong.items()][:6]}"
+
+
+@case
+def two_histories_among_many_by_command(cluster):
+    """The same under the defaults, with `shoal gone`."""
+    return two_histories_among_many(cluster, by_command=True)

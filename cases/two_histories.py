@@ -9,12 +9,13 @@ from rig import FAULT, batch, case, put_back, sh, until
 
 
 @case
-def two_histories_one_epoch(cluster):
+def two_histories_one_epoch(cluster, by_command=False):
     """All brokers but the last are put back to a cold snapshot, and the last returns late. The control puts that back too."""
     last = int(os.environ.get("BROKERS", 5))
     everyone = range(1, last + 1)
     cluster.grow(last), time.sleep(3), place(cluster, "t", [1, 2, last])
     cluster.cli("settings set auto.leader.rebalance.enable=false")
+    by_command or cluster.go_unattended()
     assert put(cluster, "t", batch(b"k", b"base", 10))
     time.sleep(2), cluster.end(*everyone)
     restored = everyone[:-1] if FAULT else everyone
@@ -24,6 +25,7 @@ def two_histories_one_epoch(cluster):
     time.sleep(2), cluster.end(*everyone)
     [put_back(cluster.data(broker), cluster.folder / f"{broker}.snapshot") for broker in restored]
     [cluster.start(broker) for broker in everyone[:-1]]
+    by_command and cluster.go_on_without(last)
     assert put(cluster, "t", batch(b"k", b"new", 100), 40) and put(cluster, "t", batch(b"k", b"more", 10))
     cluster.start(last), look_through(cluster, 1), time.sleep(15)
     cluster.cli("losses acknowledge")
@@ -37,3 +39,9 @@ def two_histories_one_epoch(cluster):
         if broker == 1:
             cluster.stop(1), time.sleep(1), cluster.stop(2), time.sleep(2), cluster.start(1), cluster.start(2)
     return len(set(map(str, seen.values()))) > 1 and f"the cluster is Healthy, and its leaders serve {seen}"
+
+
+@case
+def two_histories_one_epoch_by_command(cluster):
+    """The same under the defaults, with `shoal gone`."""
+    return two_histories_one_epoch(cluster, by_command=True)

@@ -82,7 +82,7 @@ The real code is run through all 81 fates of four disks of five, each its own, o
 
 | Tests | Change |
 |---|---|
-| Five of the quorum (`Site::BOTH`), four scripts (`Way`), and `after_one_voter_of_three_is_killed_the_others_survive_any_restart` | They run with `auto.gone.after.ms=3000`, and again under the defaults with the command. |
+| Five of the quorum (`Site::BOTH`), four scripts (`Way`), the cases `last-decision-goes-unseen`, `lost-decisions-raise-the-alarm` and `two-histories-…`, and `after_one_voter_of_three_is_killed_the_others_survive_any_restart` | They run with `auto.gone.after.ms=3000`, and again under the defaults with the command. |
 | `a_former_voter_and_two_empty_disks_…` (two), `former_voters_and_empty_disks_wait_if_…`, and the case `old-voters-come-back` | They demanded that two empty voters of three elect. Now they take over, and must keep what they had to keep before. |
 | `two_of_three_voters_come_back_empty_…`, and `an_old_voter_that_has_heard_no_witness_waits_too`, formerly `old_voters_tell_a_candidate_…` | The same wait is explained in other words. |
 | The three of `lingering.rs` | Three old answers could no longer add up, so they passed with their bugs planted. A fourth voter now answers too, and they fail again. |
