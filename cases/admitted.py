@@ -3,16 +3,15 @@
 import signal
 import struct
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from clients import cut_power
 from confluent_kafka import Producer
-from doors import PASSWORD, dial, do, locked, login
-from promises import commit, committed, write_error
+from doors import PASSWORD, do, locked
+from promises import write_error
 from quorums import DAY, ONE, put, set_retention
-from replicas import asking, eight_brokers, place, readable
-from rig import FAULT, LIBC, NO_ANSWER, about, ask, batch, case, connect, frame, host, hundred_records, lost, put_back, sh, string, until
+from replicas import eight_brokers, place, readable
+from rig import FAULT, LIBC, NO_ANSWER, ask, batch, case, host, hundred_records, lost, put_back, sh, string, until
 
 
 @case
@@ -51,9 +50,10 @@ def power_cut_beside_silent_voter(cluster):
     return not put(cluster, "t", ONE, 20) and "two brokers of three are up, and take no write for 20 s"
 
 
-def snapshots(cluster, brokers, meanwhile, others=(), pause_s=0):
+def snapshots(cluster, brokers, meanwhile, others=(), pause_s=0, unattended=False):
     """After a blackout of five, these brokers start from snapshots of their devices that lack what was done meanwhile."""
     cluster.grow(5), place(cluster, "t", [1, 2, 3])
+    unattended and cluster.go_unattended()
     assert put(cluster, "t", batch(b"k", b"v", 100))
     time.sleep(3)
     for broker in brokers:
@@ -75,10 +75,11 @@ def two_snapshots_outvote(cluster):
     return lost(cluster, "t", 110)
 
 
-def setting_after_snapshots(cluster, more):
+def setting_after_snapshots(cluster, more, by_command=False):
     """Whether a longer retention stands. Four voters come back from snapshots that lack it, and the fifth starts 15 s later."""
     later = lambda: all(set_retention(1, 1_234_567_890 + n) for n in range(more + 1))
-    snapshots(cluster, [1, 2, 4, 5], later, pause_s=3)
+    snapshots(cluster, [1, 2, 4, 5], later, pause_s=3, unattended=not by_command)
+    by_command and cluster.go_on_without(3)
     time.sleep(15), cluster.start(3), time.sleep(15)
     described = lambda: ask(1, 32, 1, struct.pack(">ib", 1, 2) + string("t") + struct.pack(">ib", -1, 0)).data
     assert until(20, lambda: b"retention.ms" in described())
@@ -130,19 +131,6 @@ def stuck_leader_gives_no_error(cluster):
         return f"no Kafka error came, and the connection ended after {time.monotonic() - began:.1f} s"
     finally:
         LIBC.ptrace(17, thread, 0, 0)  # detach
-
-
-@case
-def old_password_behind_a_cut(cluster):
-    """P87. A password is changed while one broker is cut off from the others, and tried there 20 s later."""
-    cluster.segment(3), locked(cluster, 3)
-    FAULT and cluster.cut([3])
-    time.sleep(6)
-    with asking(cluster, [1, 2]):
-        assert until(20, lambda: cluster.cli("user set good", PASSWORD + "-new").returncode == 0)
-    time.sleep(20)
-    with suppress(*NO_ANSWER):
-        return login(dial(3), "good") and "the old password logs in, 20 s after it was changed"
 
 
 @case

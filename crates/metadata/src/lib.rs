@@ -12,6 +12,7 @@ mod config;
 mod deleted_names;
 mod delta;
 mod event;
+mod fences;
 mod floating;
 mod health;
 mod image;
@@ -37,6 +38,7 @@ pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig, check_keys_exist_
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
+pub use fences::{Author, Fences, SubjectId};
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
@@ -54,4 +56,4 @@ pub use request::{
 pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
-pub use warrant::{Caller, Issued, Warrant};
+pub use warrant::{Caller, Fenced, Issued, Warrant};

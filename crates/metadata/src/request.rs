@@ -15,8 +15,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Refusals, Registration, SetAside, Skip, Standing, Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, Inheritance, QuotaEntity,
+    QuotaKey, Refusals, Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -279,11 +279,13 @@ pub struct Done {
     /// The log index from which images show the outcome.
     pub index: u64,
     pub deleted_acls: Vec<Acl>,
+    /// If it has taken a password or a right away, the brokers that have not said that they know.
+    pub unheard: Vec<BrokerId>,
 }
 
 impl Done {
     pub fn at(index: u64) -> Self {
-        Self { index, deleted_acls: Vec::new() }
+        Self { index, deleted_acls: Vec::new(), unheard: Vec::new() }
     }
 }
 
@@ -293,11 +295,20 @@ pub struct Refusal {
     pub kind: RefusalKind,
     /// One sentence for a person, which says what to do.
     pub message: String,
+    pub fenced: Option<Box<Fenced>>,
 }
 
 impl Refusal {
     pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), fenced: None }
+    }
+}
+
+impl From<Fenced> for Refusal {
+    fn from(fenced: Fenced) -> Self {
+        let message =
+            "This request may be older than a change that it would undo, so it did nothing; send it again.";
+        Self { fenced: Some(Box::new(fenced)), ..Self::new(RefusalKind::Fenced, message) }
     }
 }
 
@@ -323,6 +334,7 @@ pub enum RefusalKind {
     ForbiddenOnTopic,
     ForbiddenOnCluster,
     InvalidVersion,
+    Fenced,
 }
 
 /// One voter's absence, as one run of another has seen it. No later absence is equal to it.

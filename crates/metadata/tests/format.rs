@@ -11,9 +11,9 @@ use shoal_base::{
     BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, Version, Versions, crc32c, decode, encode,
 };
 use shoal_metadata::{
-    Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
-    ResourceKind, Rule, SetAside, Settings, Skip, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp,
+    Floor, Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
+    ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -115,6 +115,8 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
         Record::TopicBeganNarrow(topic),
         Record::DiskDrained(BrokerId(5), NonZero::new(40).map(shoal_base::DiskId)),
+        Record::FencesRestated(Box::default()),
+        Record::Decided { index: 35, author: Author(36), subjects: vec![SubjectId(37)] },
         Record::ListenersReported(
             broker,
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
@@ -173,6 +175,8 @@ fn records_and_images_keep_their_bytes() {
         kind 37: da01c450
         kind 38: 061eb515
         kind 39: 48bac528
+        kind 41: b4439612
+        kind 40: 57ce08fa
         kind 40: b5d633e1
         image: 712a3d09
     "#]]

@@ -30,6 +30,13 @@ impl Sim {
     /// Asks this broker, once, to make or to delete a user.
     pub async fn set_user(&self, at: BrokerId, user: &str, is_wanted: bool) -> Result<(), Trouble> {
         info!("* user {user} is {}", if is_wanted { "made" } else { "deleted" });
+        outcome(
+            self.connect(at).call(&Self::user_request(user, is_wanted), 0, secs(2)).await?.results[0]
+                .error_code,
+        )
+    }
+
+    pub fn user_request(user: &str, is_wanted: bool) -> AlterUserScramCredentialsRequest {
         let (hash, mut request) = (Hash::Sha256, AlterUserScramCredentialsRequest::default());
         if is_wanted {
             let made = add(&mut request.upsertions);
@@ -40,7 +47,7 @@ impl Sim {
             let deleted = add(&mut request.deletions);
             (deleted.name, deleted.mechanism) = (text(user), hash.number());
         }
-        outcome(self.connect(at).call(&request, 0, secs(2)).await?.results[0].error_code)
+        request
     }
 
     /// Asks any broker, once, to let the user do anything with this topic or group.
@@ -97,6 +104,15 @@ impl Sim {
 
     pub async fn set_quota_of(&self, entity: &QuotaEntity, key: &str, bytes_a_second: Option<u64>) {
         info!("* {key} of {entity:?} is set to {bytes_a_second:?}");
+        let request = Self::quota_request(entity, key, bytes_a_second);
+        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
+    }
+
+    pub fn quota_request(
+        entity: &QuotaEntity,
+        key: &str,
+        bytes_a_second: Option<u64>,
+    ) -> AlterClientQuotasRequest {
         let part = |(kind, name): (&str, &EntityName)| {
             let name = match name {
                 EntityName::Absent => return None,
@@ -111,8 +127,7 @@ impl Sim {
             .with_value(bytes_a_second.unwrap_or(0) as f64)
             .with_remove(bytes_a_second.is_none());
         let entry = EntryData::default().with_entity(parts.collect()).with_ops(vec![op]);
-        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
-        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
+        AlterClientQuotasRequest::default().with_entries(vec![entry])
     }
 }
 
