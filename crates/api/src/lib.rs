@@ -342,7 +342,8 @@ impl Api {
                 Notice::Elected(id) => {
                     coordinator.handle_elected(replicas.image(), id);
                     // A partition's first leader has taken nobody's consumers.
-                    if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 > 0) {
+                    let first = replicas.image().first_epochs.of(id.topic);
+                    if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);

@@ -48,6 +48,18 @@ impl LeaderEpoch {
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
+
+    /// One epoch for every four seconds since 2026, which is more than partitions use. It is the only count that a restore
+    /// does not put back. However wrong a clock is, it leaves half of all epochs.
+    pub fn at_date(unix_ms: i64) -> Self {
+        const YEAR_2026_MS: i64 = 1_767_225_600_000;
+        Self((unix_ms.saturating_sub(YEAR_2026_MS) / 4000).clamp(0, 1 << 30) as i32)
+    }
+
+    /// So many epochs past both this one and the date's, so that of two leaps from one backup the later lands higher.
+    pub fn leap(self, epochs: u32, unix_ms: i64) -> Self {
+        Self(self.max(Self::at_date(unix_ms)).0.saturating_add_unsigned(epochs))
+    }
 }
 
 /// Drawn at random when a broker first uses a folder for its logs, and kept in that folder. A broker that

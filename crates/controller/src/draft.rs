@@ -54,6 +54,10 @@ impl<'a> Draft<'a> {
         self.history.clock.age(self.now.at)
     }
 
+    pub fn unix_ms(&self) -> i64 {
+        self.now.unix_ms
+    }
+
     pub fn image(&self) -> &Image {
         &self.image
     }
@@ -166,6 +170,11 @@ impl<'a> Draft<'a> {
         }
         self.push(Record::PartitionChanged(id, after));
         lead
+    }
+
+    /// New partitions will begin above this epoch.
+    pub fn note_used(&mut self, epoch: LeaderEpoch) {
+        self.image.first_epochs.passing(epoch).into_iter().for_each(|record| self.push(record));
     }
 
     pub fn edit_lineage(&mut self, id: PartitionId, edit: impl FnOnce(&mut Lineage)) {

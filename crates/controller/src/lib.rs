@@ -226,7 +226,7 @@ impl Controller {
                 | Request::HandOver => {}
             }
         }
-        self.reports.hold_elections(&mut draft, &self.resignations, &mut self.rng);
+        self.reports.hold_elections(&mut draft, &self.resignations);
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 

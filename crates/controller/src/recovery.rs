@@ -16,13 +16,10 @@
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
 
-use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::mem;
 use std::time::Duration;
 
-use rand::RngExt;
-use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
 use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
@@ -38,10 +35,7 @@ use crate::{disks, floors, leadership, lineages, words};
 /// If earlier controllers have already listened for half of it, their successor listens for the other half. That half is
 /// never cut short, since the third member needs time to find the successor.
 const WAIT_FOR_ALL: Duration = LogReport::HALF_WAIT.saturating_mul(2);
-const EPOCH_LEAP: i32 = 10_000;
-/// An election among restarted replicas skips fewer epochs than this, at random. Brokers that are restored from a backup
-/// would otherwise begin the very epoch with which the lost history began, and logs with equal epochs pass for equal.
-const MOST_SKIPPED: i32 = 1_000;
+const EPOCH_LEAP: u32 = 10_000;
 
 #[derive(Default)]
 pub struct Reports {
@@ -49,8 +43,6 @@ pub struct Reports {
     heard: FxHashMap<PartitionId, SmallVec<[Heard; 3]>>,
     /// Reported on since the last elections. Reports are repeated, so a wait needs no timer.
     stirred: Vec<PartitionId>,
-    /// It is drawn once. With a draw for each partition, some among thousands would repeat the lost history's.
-    skipped_epochs: OnceCell<i32>,
 }
 
 struct Heard {
@@ -82,7 +74,7 @@ impl Reports {
         self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
     }
 
-    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations, rng: &mut SmallRng) {
+    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations) {
         let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
         stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
         for id in stirred {
@@ -94,7 +86,7 @@ impl Reports {
             let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
-            let epoch = self.crown(draft, id, &before, before.clone(), winner, rng);
+            let epoch = self.crown(draft, id, &before, before.clone(), winner);
             // A backup of a broker whose replica was removed may yet turn up.
             if !unheard.is_empty() || draft.image().lineage(id).is_some_and(Lineage::has_removals) {
                 draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0), &unheard));
@@ -150,7 +142,6 @@ impl Reports {
         before: &Partition,
         mut after: Partition,
         winner: BrokerId,
-        rng: &mut SmallRng,
     ) -> LeaderEpoch {
         for replica in after.replicas.iter_mut().filter(|replica| replica.broker == winner) {
             replica.standing = Standing::Trusted;
@@ -159,9 +150,11 @@ impl Reports {
         let newest = self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max();
         let ahead = newest.filter(|&stamp| stamp >= before.epoch);
         mark!("controller: logs are ahead of the metadata", if ahead.is_some());
-        let earliest = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
-        let skipped = *self.skipped_epochs.get_or_init(|| rng.random_range(0..MOST_SKIPPED));
-        after.epoch = LeaderEpoch(earliest.0.saturating_add(skipped));
+        // Every broker may have been restored from a backup, which nothing but the date would show.
+        let by_date = LeaderEpoch::at_date(draft.unix_ms());
+        draft.note_used(by_date);
+        let next = ahead.map_or(before.epoch.next(), |stamp| leap_past(draft, stamp));
+        after.epoch = after.epoch.max(next).max(by_date);
         let epoch = after.epoch;
         leadership::settle(draft, id.topic, &mut after);
         draft.change(id, before, after);
@@ -284,8 +277,8 @@ impl Reports {
 }
 
 /// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.
-pub fn leap_past(epoch: LeaderEpoch) -> LeaderEpoch {
-    LeaderEpoch(epoch.0.saturating_add(EPOCH_LEAP))
+pub fn leap_past(draft: &Draft, epoch: LeaderEpoch) -> LeaderEpoch {
+    epoch.leap(EPOCH_LEAP, draft.unix_ms())
 }
 
 /// What ranks logs.

@@ -15,8 +15,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
-    LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FirstEpochs, FloatingIp,
+    Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -56,6 +56,8 @@ pub struct Image {
     /// at its very end, which older ones lack.
     #[serde(skip)]
     pub date_ms: Option<i64>,
+    #[serde(skip)]
+    pub first_epochs: FirstEpochs,
 }
 
 impl Image {
@@ -209,19 +211,20 @@ impl Image {
     /// For when later decisions have been lost. Brokers, logs and producers may remember the leader epochs and the
     /// registrations that those gave out, so each count moves on by more than they can have used. The in-sync sets on
     /// record may be outdated too, so no log from before is cut without being set aside.
-    pub fn leap_past_lost_decisions(&mut self) {
+    pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         /// Ten times the leap of a forced election, which may be among them.
         const LEAP: u32 = 100_000;
         self.registrations += LEAP;
         let leap = |(id, partition): (PartitionId, &Partition)| {
-            let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
+            let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
             let mut lineage = self.lineage(id).cloned().unwrap_or_default();
             lineage.add_take_over(epoch, partition.epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
-        let records = Vec::from_iter(self.partitions().flat_map(leap));
+        let of_new = self.first_epochs.passing(self.first_epochs.unused.leap(LEAP, unix_ms));
+        let records = Vec::from_iter(self.partitions().flat_map(leap).chain(of_new));
         records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
     }
 
@@ -264,6 +267,8 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(unix_ms) => self.date_ms = Some(unix_ms),
+            Record::EpochsUsedBefore(epoch) => self.first_epochs.unused = epoch,
+            Record::TopicBegan(id, epoch) => _ = self.first_epochs.of_topics.insert(id, epoch),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
@@ -408,6 +413,7 @@ impl Image {
 
     fn remember_deletion(&mut self, topic: &Topic) {
         self.deleted_names.remember(&topic.name);
+        self.first_epochs.of_topics.remove(&topic.id);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

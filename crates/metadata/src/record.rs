@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
@@ -75,4 +75,8 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
+    /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
+    EpochsUsedBefore(LeaderEpoch),
+    /// The topic's first leader epoch, if that is not zero.
+    TopicBegan(TopicId, LeaderEpoch),
 }

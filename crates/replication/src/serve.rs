@@ -118,7 +118,7 @@ impl Replicas {
     /// Until then an earlier leader may still serve what we have deleted, and no client is to be told that it is gone.
     pub fn predecessors_serve_until(&self, id: PartitionId) -> Moment {
         match self.roles.get(&id) {
-            Some(Role::Leader(leader)) => leader.predecessors_serve_until(),
+            Some(Role::Leader(leader)) => leader.predecessors_serve_until(&self.cx),
             _ => Moment::START,
         }
     }
@@ -126,7 +126,8 @@ impl Replicas {
     /// Where the log starts, once no other leader, earlier or later, can serve a record from before there.
     pub fn settled_start(&self, now: Now, id: PartitionId) -> Option<Offset> {
         let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
-        let is_settled = || leader.predecessors_serve_until() <= now.at && leader.is_start_settled(&self.cx);
+        let is_settled =
+            || leader.predecessors_serve_until(&self.cx) <= now.at && leader.is_start_settled(&self.cx);
         Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
     }
 

@@ -81,6 +81,7 @@ fn patience_with_survivor(replicas: &Replicas, id: PartitionId, batch: Sequence)
     let (image, leading) = (replicas.image(), replicas.leading(id).ok()?);
     let may_have_survived = !leading.log.knows_producer(batch.producer)
         && image.deleted_names().was_used(&image.topic(id.topic)?.name);
-    let patience = if leading.epoch.0 == 0 { LASTING_AT_A_FIRST_LEADER } else { LASTING_AT_A_LATER_LEADER };
+    let is_first = leading.epoch == image.first_epochs.of(id.topic);
+    let patience = if is_first { LASTING_AT_A_FIRST_LEADER } else { LASTING_AT_A_LATER_LEADER };
     may_have_survived.then_some(patience)
 }

@@ -101,8 +101,7 @@ impl<'a> Desk<'a> {
                 partitions::elect_preferred(draft, id).map(|()| self.preferred.push(id))
             }
             Admin::ElectUnvouched(id, up) => {
-                partitions::elect_unvouched(draft, self.reports, id, &up, self.rng)
-                    .map(|()| self.overridden.push(id))
+                partitions::elect_unvouched(draft, self.reports, id, &up).map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
             Admin::RetireAddress(ip) => retire_address(draft, ip),

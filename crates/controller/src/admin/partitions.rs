@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Floor, Motion, Partition, Prefix, Record, RefusalKind, Replica, Standing};
 
@@ -77,13 +76,7 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     Ok(())
 }
 
-pub fn elect_unvouched(
-    draft: &mut Draft,
-    reports: &Reports,
-    id: PartitionId,
-    up: &[BrokerId],
-    rng: &mut SmallRng,
-) -> Answer {
+pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up: &[BrokerId]) -> Answer {
     let image = draft.image();
     let before = find_partition(image, id)?;
     if before.leader.is_some() {
@@ -132,7 +125,7 @@ pub fn elect_unvouched(
     }
     // From here on the winner's log is the truth, and no other is known to match it.
     // Nor is it known which epochs the absent ones have seen.
-    let mut after = Partition { epoch: recovery::leap_past(before.epoch), ..before.clone() };
+    let mut after = Partition { epoch: recovery::leap_past(draft, before.epoch), ..before.clone() };
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
@@ -146,7 +139,7 @@ pub fn elect_unvouched(
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
     let parted_from = reach.and_then(|it| image.lineage(id)?.parted_from(it.epoch, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
-    let epoch = reports.crown(draft, id, &before, after, best.broker, rng);
+    let epoch = reports.crown(draft, id, &before, after, best.broker);
     draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed, reach));
     Ok(())
 }

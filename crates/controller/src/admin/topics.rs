@@ -60,6 +60,10 @@ pub fn create(
         format!("topic {name} created with {size} of {}", words::count(assignment.lists[0].len(), "copy"));
     names::take(draft, &name);
     draft.push(Record::TopicCreated { id, uuid, name });
+    let first_epoch = draft.image().first_epochs.of_new_partitions();
+    if first_epoch > LeaderEpoch(0) {
+        draft.push(Record::TopicBegan(id, first_epoch));
+    }
     if !config.given.is_empty() {
         draft.push(Record::TopicConfigured(id, Box::new(config)));
     }
@@ -102,6 +106,7 @@ pub fn grow(
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     let topic = find_topic(draft.image(), id)?.clone();
     draft.push(Record::TopicDeleted(id));
+    draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
     names::hold(draft, &topic);
     draft.note(format!("topic {} deleted", topic.name));
     Ok(())
@@ -211,6 +216,7 @@ fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
 fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     let settled = |brokers| {
         let (epoch, version) = (LeaderEpoch(i32::MAX - EPOCHS.get()), u32::MAX - VERSIONS.get());
+        let epoch = epoch.max(draft.image().first_epochs.of_new_partitions());
         let mut partition = Partition { epoch, version, ..Partition::new(brokers) };
         leadership::settle(draft, id, &mut partition);
         partition

@@ -349,42 +349,50 @@ fn a_single_copy_vouches_for_itself_in_a_new_epoch() {
     assert!(world.p().epoch >= LeaderEpoch(2));
 }
 
+const SOME_DAY_MS: i64 = 1_800_000_000_000;
+
 /// As controllers do whose disks were restored from one backup.
-fn epoch_after_a_blackout(seed: u64) -> LeaderEpoch {
+fn after_a_blackout(unix_ms: i64) -> World {
     let mut world = world();
-    world.controller = Controller::new(BrokerId(0), seed, world.now, world.age);
+    world.now.unix_ms = unix_ms;
     world.restart([1, 2, 3]);
     [1, 2, 3].into_iter().for_each(|broker| world.report(broker, 0, 5));
     assert!(world.p().leader.is_some());
-    world.p().epoch
+    world
+}
+
+fn first_epoch_of_a_new_topic(world: &mut World) -> LeaderEpoch {
+    world.create_as("new", NewPartitions::Placed { count: Some(1), copies: None }).unwrap();
+    let topic = world.image.topic_named("new").unwrap();
+    assert_eq!(world.image.first_epochs.of(topic.id), topic.partitions[0].epoch);
+    topic.partitions[0].epoch
 }
 
 #[test]
-fn the_same_election_among_restarted_replicas_begins_another_epoch_each_time() {
-    assert!(BTreeSet::from_iter((0..20).map(epoch_after_a_blackout)).len() > 15);
+fn a_restored_cluster_passes_the_epochs_of_the_history_that_it_has_lost() {
+    let mut lost = after_a_blackout(SOME_DAY_MS);
+    for minutes in 1..=1001 {
+        let mut restored = after_a_blackout(SOME_DAY_MS + minutes * 60_000);
+        lost.fence([lost.p().leader.unwrap().0]);
+        assert!(restored.p().epoch > lost.p().epoch);
+        assert!(first_epoch_of_a_new_topic(&mut restored) > lost.p().epoch);
+        lost = restored;
+    }
 }
 
 #[test]
-#[should_panic(expected = "two histories begin alike")]
-fn and_never_the_same_one_twice() {
-    assert!(
-        BTreeSet::from_iter((0..1001).map(epoch_after_a_blackout)).len() == 1001,
-        "two histories begin alike"
-    );
+fn no_clock_lowers_an_epoch_or_uses_them_up() {
+    assert_eq!(after_a_blackout(i64::MIN / 2).p().epoch, after_a_blackout(0).p().epoch);
+    assert_eq!(after_a_blackout(i64::MAX / 2).p().epoch, LeaderEpoch(1 << 30));
 }
 
 #[test]
-fn one_controller_always_skips_as_many_epochs() {
+fn a_new_topic_begins_above_the_epochs_of_a_deleted_one() {
     let mut world = world();
-    let step = |_| {
-        let stamp = world.p().epoch.0;
-        world.restart([1, 2, 3]);
-        let before = world.p().epoch.0;
-        [1, 2, 3].into_iter().for_each(|broker| world.report(broker, stamp, 5));
-        assert!(world.p().leader.is_some());
-        world.p().epoch.0 - before
-    };
-    assert_eq!(BTreeSet::from_iter((0..5).map(step)).len(), 1);
+    world.fence([1]);
+    let used = world.p().epoch;
+    world.admin(Admin::DeleteTopic(P.topic)).unwrap();
+    assert_eq!(first_epoch_of_a_new_topic(&mut world), used.next());
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl World {
             for record in decision.records {
                 if let Record::PartitionChanged(id, after) = &record {
                     let before = self.image.partition(*id).unwrap();
-                    check_change(before, after, is_forced);
+                    check_change(before, after, is_forced, self.now.unix_ms);
                     self.leader_moves += usize::from(before.leader != after.leader);
                     self.copies_begun += after.brokers().filter(|&id| before.replica(id).is_none()).count();
                 }
@@ -376,16 +376,19 @@ impl Spread {
     }
 }
 
-fn check_change(before: &Partition, after: &Partition, is_forced: bool) {
+fn check_change(before: &Partition, after: &Partition, is_forced: bool, unix_ms: i64) {
     const FORCED_EPOCH_STEP: i32 = 10_000;
     assert_eq!(after.version, before.version + 1);
     let removed = before.brokers().any(|broker| after.replica(broker).is_none());
     if before.leader != after.leader || removed {
-        let step = if is_forced { FORCED_EPOCH_STEP } else { 1 };
         let winner = after.leader.and_then(|leader| before.replica(leader));
-        let is_unvouched = is_forced || winner.is_some_and(|it| it.standing != Standing::Trusted);
-        let skipped = after.epoch.0 - before.epoch.0 - step;
-        assert!((0..if is_unvouched { 1000 } else { 1 }).contains(&skipped), "{before:?} to {after:?}");
+        let by_date = LeaderEpoch::at_date(unix_ms);
+        let expected = match winner.is_some_and(|it| it.standing != Standing::Trusted) {
+            _ if is_forced => before.epoch.max(by_date).0 + FORCED_EPOCH_STEP,
+            true => by_date.0.max(before.epoch.0 + 1),
+            false => before.epoch.0 + 1,
+        };
+        assert_eq!(after.epoch.0, expected, "{before:?} to {after:?}");
     }
     assert!(after.epoch >= before.epoch);
     assert_eq!(after.brokers().collect::<BTreeSet<_>>().len(), after.replicas.len());

@@ -115,7 +115,7 @@ impl Member {
         state.term = self.consensus.term() + TERM_LEAP;
         state.image.index =
             self.consensus.unmet_witness().map_or(state.index(), |(_, index)| index) + INDEX_LEAP;
-        state.image.leap_past_lost_decisions();
+        state.image.leap_past_lost_decisions(unix_ms);
         let text = format!(
             "broker {} took over as the only voter by an operator's override; decisions that only the other \
              voters held are lost, and acknowledged writes may be lost with them",

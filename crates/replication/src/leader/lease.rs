@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{LeaderEpoch, Moment, mark};
+use shoal_base::{Moment, mark};
 
 use super::Leader;
 use crate::context::Context;
@@ -54,8 +54,9 @@ impl Leader {
     }
 
     /// Until then an earlier leader may still serve what we have deleted.
-    pub fn predecessors_serve_until(&self) -> Moment {
-        if self.epoch == LeaderEpoch(0) { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    pub fn predecessors_serve_until(&self, cx: &Context) -> Moment {
+        let is_first = self.epoch == cx.image.first_epochs.of(self.id.topic);
+        if is_first { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
     }
 
     fn begin_renewal(&mut self, cx: &mut Context) -> Moment {

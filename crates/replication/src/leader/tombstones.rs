@@ -49,7 +49,7 @@ impl Leader {
         if std::mem::replace(&mut self.own_promise.written, before) != before {
             cx.after_sync(AfterSync::LeaderPromised(id, self.epoch, before));
         }
-        let is_too_early = cx.now.at < self.predecessors_serve_until();
+        let is_too_early = cx.now.at < self.predecessors_serve_until(cx);
         if !is_too_early {
             let counted = self.followers.iter().filter(|follower| follower.counts());
             cx.store.age_tombstones(

@@ -1,0 +1,42 @@
+//! Leader epochs never fall, for a client that knows a partition by its topic's name.
+//!
+//! Clients ignore metadata with a lower epoch than they have seen, and then read nothing more, without an error. A name
+//! outlives its topic, and a client may outlive the decisions that a restored cluster has forgotten. So new partitions begin
+//! above all that were deleted, and epochs [catch up with the date](LeaderEpoch::at_date) wherever decisions may be lost.
+
+use imbl::OrdMap;
+use shoal_base::{LeaderEpoch, TopicId};
+
+use crate::Record;
+
+/// A partition that has used up its epochs leaves new ones half a million.
+const HIGHEST: LeaderEpoch = LeaderEpoch(i32::MAX - (1 << 19));
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FirstEpochs {
+    pub(crate) unused: LeaderEpoch,
+    /// Of the topics that did not begin at zero.
+    pub(crate) of_topics: OrdMap<TopicId, LeaderEpoch>,
+}
+
+impl FirstEpochs {
+    pub fn of_new_partitions(&self) -> LeaderEpoch {
+        self.unused
+    }
+
+    /// No partition of the topic had a leader before this epoch. One that was added later may have begun higher.
+    pub fn of(&self, topic: TopicId) -> LeaderEpoch {
+        self.of_topics.get(&topic).copied().unwrap_or_default()
+    }
+
+    /// What makes new partitions begin above this epoch, unless they do already.
+    pub fn passing(&self, used: LeaderEpoch) -> Option<Record> {
+        let unused = used.next().min(HIGHEST);
+        (unused > self.unused).then_some(Record::EpochsUsedBefore(unused))
+    }
+
+    pub(crate) fn records(&self) -> impl Iterator<Item = Record> {
+        let of_topics = self.of_topics.iter().map(|(&topic, &epoch)| Record::TopicBegan(topic, epoch));
+        of_topics.chain([Record::EpochsUsedBefore(self.unused)])
+    }
+}
