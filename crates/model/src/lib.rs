@@ -3,6 +3,7 @@
 //! These are models of the design, and share no code with the broker; the simulator tests the code.
 //! Each can be run with one rule switched off, to show that the rule is needed and that the check can fail.
 
+pub mod histories;
 mod list;
 pub mod replicas;
 mod verdict;

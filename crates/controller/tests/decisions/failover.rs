@@ -1,10 +1,7 @@
 //! Brokers fail, restart and resign, one short story each.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
-use shoal_controller::Controller;
 use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};
 
 use crate::world::{P, World, ids};
