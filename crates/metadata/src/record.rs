@@ -75,6 +75,8 @@ pub enum Record {
     DiskContradicted(BrokerId),
     /// It is this date, or later.
     DateRenewed(i64),
+    /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
+    BrokerGone(BrokerId),
     /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
     EpochsUsedBefore(LeaderEpoch),
     /// The topic's first leader epoch, if that is not zero.
