@@ -85,6 +85,10 @@ impl<'a> BatchHeader<'a> {
         LeaderEpoch(self.i32(LEADER_EPOCH))
     }
 
+    pub fn checksum(self) -> u32 {
+        u32::from_be_bytes(self.field(CHECKSUM))
+    }
+
     pub fn attributes(self) -> i16 {
         i16::from_be_bytes(self.field(ATTRIBUTES))
     }
@@ -131,7 +135,7 @@ impl<'a> BatchHeader<'a> {
 fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
     let header = BatchHeader::read(bytes)?;
     let covered = bytes.get(ATTRIBUTES..header.size()).ok_or(BatchError::Length)?;
-    if crc32c(covered) != u32::from_be_bytes(header.field(CHECKSUM)) {
+    if crc32c(covered) != header.checksum() {
         return Err(BatchError::Checksum);
     }
     Ok(header.size())

@@ -156,15 +156,6 @@ impl<'a> Draft<'a> {
         for broker in removed {
             self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
         }
-        let is_vouched_for = |it: &&Replica| {
-            it.standing == Standing::Trusted
-                && before.replica(it.broker).is_none_or(|was| was.standing != it.standing)
-        };
-        for broker in after.replicas.iter().filter(is_vouched_for).map(|replica| replica.broker) {
-            if self.image.lineage(id).is_some_and(|lineage| lineage.is_absent(broker)) {
-                self.edit_lineage(id, |lineage| lineage.end_absence(broker));
-            }
-        }
         for replica in after.replicas.iter_mut().filter(|replica| replica.standing != Standing::Suspect) {
             replica.missing_disk = None;
         }

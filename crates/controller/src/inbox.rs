@@ -95,7 +95,6 @@ impl Inbox {
             | Request::ReportLostLeaders { followed: led, .. } => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
-            Request::ReportInheritance(news) => news.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
             Request::GiveUp(lost) => lost.len(),

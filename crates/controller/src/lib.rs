@@ -200,7 +200,6 @@ impl Controller {
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
                 Request::RenewDate { unix_ms, replaces } => clocks::renew_date(&mut draft, unix_ms, replaces),
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
-                Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)

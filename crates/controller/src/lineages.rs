@@ -1,7 +1,7 @@
 //! What brokers tell of the logs that a partition's lineage is about.
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Inheritance, LogReport};
+use shoal_metadata::LogReport;
 
 use crate::draft::Draft;
 
@@ -9,23 +9,7 @@ use crate::draft::Draft;
 pub fn hear_dropped(draft: &mut Draft, broker: BrokerId, dropped: &[(PartitionId, LeaderEpoch)]) {
     for &(id, epoch) in dropped {
         if draft.image().leftovers(id).any(|leftover| leftover == (broker, epoch)) {
-            draft.edit_lineage(id, |lineage| {
-                lineage.end_leftover(broker);
-                lineage.end_absence(broker);
-            });
-        }
-    }
-}
-
-/// Only the present leader is believed, since a former one's log may be of another history.
-pub fn hear_inheritance(
-    draft: &mut Draft,
-    leader: BrokerId,
-    news: &[(PartitionId, LeaderEpoch, Inheritance)],
-) {
-    for &(id, epoch, ref inheritance) in news {
-        if draft.image().partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch) {
-            draft.edit_lineage(id, |lineage| lineage.note_inheritance(inheritance));
+            draft.edit_lineage(id, |lineage| lineage.end_leftover(broker));
         }
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
-use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
+use shoal_metadata::{Image, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
@@ -87,9 +87,8 @@ impl Reports {
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
             let epoch = self.crown(draft, id, &before, before.clone(), winner);
-            // A backup of a broker whose replica was removed may yet turn up.
-            if !unheard.is_empty() || draft.image().lineage(id).is_some_and(Lineage::has_removals) {
-                draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0), &unheard));
+            if !unheard.is_empty() {
+                draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0)));
             }
             lineages::recall_promise(draft, id, &report, &reports);
             self.heard.remove(&id);

@@ -227,7 +227,7 @@ impl Image {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
             let mut lineage = self.lineage(id).cloned().unwrap_or_default();
-            lineage.add_take_over(epoch, partition.epoch);
+            lineage.add_take_over(epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::LineageChanged(id, Box::new(lineage))]
         };

@@ -42,7 +42,7 @@ pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
-pub use lineage::{Doubt, Inheritance, Lineage, Past, Prefix};
+pub use lineage::Lineage;
 pub use log_disk::{DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};

@@ -15,8 +15,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Refusals, Registration, SetAside, Skip, Standing, Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, QuotaEntity, QuotaKey, Refusals,
+    Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -75,8 +75,6 @@ pub enum Request {
     ReportFrames(u64),
     /// The sender has no log of these, whose replicas it lost in these epochs.
     ReportDropped(Vec<(PartitionId, LeaderEpoch)>),
-    /// The sender leads these in these epochs, and has this much from before a take-over.
-    ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
     /// It is this date, or later. `replaces` keeps a request that was delayed from setting the record back.

@@ -45,7 +45,7 @@ fn one_of_each_kind() -> Vec<Record> {
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
     let mut lineage = Lineage::default();
-    lineage.add_election(LeaderEpoch(15), 16, &[broker]);
+    lineage.add_election(LeaderEpoch(15), 16);
     lineage.add_removal(broker, LeaderEpoch(17));
     lineage.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =

@@ -35,7 +35,7 @@ holds! {
 }
 
 needs! {
-    a_lost_history_would_pass_for_the_new_one: WritersAreCompared, RESTORE;
+    a_lost_history_would_pass_for_the_new_one: WritersAreCompared, Histories { elections: 2, ..RESTORE };
     deleted_records_would_pass_for_a_loss: HistoryIsKept, RESTORE;
     a_reverted_leaders_record_would_stay: TailsAreCompared, REVERT;
     it_would_stand_beside_an_acknowledged_one: LeadersTailIsCompared, REVERT;

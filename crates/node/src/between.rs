@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, Complaint, Date};
+use shoal_base::{BrokerId, Complaint, Date, Sender};
 use shoal_metadata::{
     Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
 };
+use shoal_replication::Inquiry;
 use shoal_storage::Health;
 use shoal_view::Load;
 
@@ -30,6 +31,8 @@ pub enum ToData {
     Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
     Checkup(Troubles),
+    /// From another broker's data plane.
+    Inquiry(Sender, Inquiry),
 }
 
 pub enum FromData {
@@ -47,4 +50,6 @@ pub enum FromData {
     Checkup(Health, Box<Load>),
     /// A follower has shown that this machine was put back to a snapshot with its memory.
     Reverted,
+    /// For another broker's data plane.
+    Inquiry(Sender, Inquiry),
 }

@@ -142,12 +142,17 @@ impl DataPlane {
                 api.handle_echo(number, index, issued, replicas)
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
+            DataInput::Control(ToData::Inquiry(from, inquiry)) => {
+                let answer = replicas.handle_inquiry(now, inquiry);
+                self.outputs.extend(answer.map(|it| DataOutput::Control(FromData::Inquiry(from, it))));
+            }
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
                 self.outputs
                     .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
-                let of_old_logs =
-                    replicas.review_leftovers(now).into_iter().chain(replicas.review_inheritance());
+                let of_old_logs = replicas.review_leftovers(now);
+                let inquiries = replicas.inquiries().map(|(to, inquiry)| FromData::Inquiry(to, inquiry));
+                self.outputs.extend(inquiries.map(DataOutput::Control));
                 api.handle_troubles(troubles);
                 let modes = Modes {
                     paired_turns: replicas.paired_turns(),

@@ -23,7 +23,7 @@ pub struct Context {
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     pub disk_full: bool,
-    /// A follower has shown that this run has forgotten records, and the control thread has yet to be told.
+    /// A follower has shown that this run has forgotten records, and it is about to exit.
     pub is_reverted: bool,
     /// The disk is so far behind that writes are refused.
     pub overwhelmed: bool,
@@ -70,6 +70,7 @@ pub enum AfterSync {
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
     Probed(LinkId),
+    Reverted,
 }
 
 impl Context {

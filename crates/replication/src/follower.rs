@@ -1,20 +1,21 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
-use shoal_storage::{Certainty, Cutoffs, PastProducers};
+use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
+use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
-use crate::safekeeping::{
-    delete_before, has_missed_override, is_loss, may_cut, may_discard, may_restart, note_match,
-};
+use crate::safekeeping::{delete_before, has_missed_override, is_loss, may_cut, note_match};
 
 pub struct Follower {
     pub leader: BrokerId,
     pub session: Session,
     /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
     epoch_start: Option<Offset>,
+    /// The leader has asked to be shown our batches from here on, and they are being loaded.
+    showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
     saved: Option<Offset>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
@@ -36,6 +37,7 @@ impl Follower {
             leader,
             session,
             epoch_start: None,
+            showing_from: None,
             saved: None,
             is_setting_aside: false,
             unfit_bytes: None,
@@ -88,6 +90,7 @@ impl Follower {
         cx.attempts = cx.attempts.wrapping_add(1);
         (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
+        self.showing_from = None;
     }
 
     fn ask_for_batches(&self, cx: &mut Context) {
@@ -96,9 +99,21 @@ impl Follower {
         let opening = if cx.copying == Copying::Nothing || position.is_full && !is_in_sync() {
             FromFollower::Leave(position)
         } else {
-            FromFollower::Follow(position)
+            let from = position.committed - Offset::from(!is_in_sync());
+            let shown = cx.log(id).is_in_memory(from).then(|| Fingerprints::read(cx, id, from));
+            FromFollower::Follow(position, shown.flatten().unwrap_or_default())
         };
         cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
+    }
+
+    /// Answers `Show`, once the batches have been loaded.
+    pub fn show(&mut self, cx: &mut Context) {
+        if let Some(shown) =
+            self.showing_from.and_then(|from| Fingerprints::read(cx, self.session.partition, from))
+        {
+            self.showing_from = None;
+            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Shown(shown)));
+        }
     }
 
     fn position(&self, cx: &Context) -> Position {
@@ -106,7 +121,9 @@ impl Follower {
         let is_full = cx.copying == Copying::UpToEpochStart || self.unfit_bytes.is_some();
         let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
         Position {
-            last_epoch: log.last_epoch(),
+            last: log.reign_at(end - 1),
+            last_committed: log.reign_at(committed - 1),
+            stamp: log.stamp(),
             start,
             end,
             committed,
@@ -128,7 +145,8 @@ impl Follower {
                 );
                 start_over(cx, id)
             }
-            FromLeader::Begin { epoch_start, cutoffs, purged, clean_before } => {
+            FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before } => {
+                cx.store.expect(id, history);
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
@@ -139,20 +157,19 @@ impl Follower {
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),
-            FromLeader::Diverged { epoch_end, comparable_from } => {
-                self.cut_back(cx, epoch_end, comparable_from)
+            FromLeader::Show(from) => {
+                self.showing_from = Some(from);
+                return self.show(cx);
             }
+            FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
             FromLeader::Restart { start: ..0, .. } => true,
-            FromLeader::Restart { start, epoch, past, comparable_from } => {
-                // What lies below `start` is deleted or has expired. The leader has other records above it.
-                let may_restart = may_restart(cx, id, start, comparable_from);
-                if may_restart {
-                    // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
-                    let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
-                    cx.store.restart_at(id, start, epoch, past);
-                    stamp.into_iter().for_each(|stamp| cx.store.stamp(id, stamp));
-                }
-                may_restart
+            FromLeader::Restart { start, history, past } => {
+                // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
+                let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
+                cx.store.restart_at(id, start, past);
+                cx.store.expect(id, history);
+                stamp.into_iter().for_each(|stamp| cx.store.stamp(id, stamp));
+                true
             }
             FromLeader::Discard => discard_damage(cx, id),
         };
@@ -160,32 +177,6 @@ impl Follower {
             true => self.open_session(cx),
             false => (self.epoch_start, self.is_setting_aside) = (None, true),
         }
-    }
-
-    /// Logs agree no further than the end that both give to an epoch that both have. If we lack the leader's
-    /// epoch, the next round tries an earlier one. Returns `false` if records must first be set aside.
-    fn cut_back(
-        &self,
-        cx: &mut Context,
-        theirs: Option<(LeaderEpoch, Offset)>,
-        comparable_from: Offset,
-    ) -> bool {
-        let id = self.session.partition;
-        let shared = theirs.and_then(|(epoch, end)| Some(cx.log(id).end_of_epoch(epoch)?.1.min(end)));
-        if !may_cut(cx, id, shared.unwrap_or(0), comparable_from) {
-            return false;
-        }
-        let start = cx.log(id).start();
-        let leaves_holes = |to| cx.log(id).may_be_compacted_by(to) && is_loss(cx, id, to, comparable_from);
-        mark!("replication: a follower cuts back its log");
-        match shared {
-            Some(shared) if shared > start && leaves_holes(shared) => return start_over(cx, id),
-            Some(shared) if shared >= start => cx.store.truncate(id, shared),
-            _ if start == 0 => cx.store.truncate(id, 0),
-            // The logs may part before our start, so neither it nor what we recall of earlier producers holds.
-            _ => cx.store.restart_at(id, 0, None, PastProducers::default()),
-        }
-        true
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: Batch, high_watermark: Offset) -> Result<(), BadFrame> {
@@ -297,10 +288,29 @@ impl Follower {
     }
 }
 
+/// Returns `false` if records must first be set aside.
+fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
+    if !may_cut(cx, id, parting) {
+        return false;
+    }
+    mark!("replication: a follower cuts back its log");
+    let (start, shared) = (cx.log(id).start(), parting.earliest);
+    if shared > start && cx.log(id).may_be_compacted_by(shared) && is_loss(cx, id, parting) {
+        return start_over(cx, id);
+    }
+    if shared >= start {
+        cx.store.truncate(id, shared);
+    } else {
+        // The logs part before our start, so neither it nor what we recall of earlier producers holds.
+        cx.store.restart_at(id, 0, PastProducers::default());
+    }
+    true
+}
+
 /// Returns `false` if the sound records must first be set aside. Nobody has read the leader's, and it may then have us
 /// drop those before the damage too.
 fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
-    let may_discard = may_discard(cx, id) && cx.store.set_aside(id, 0, Certainty::Unconfirmed);
+    let may_discard = cx.store.set_aside(id, 0, Certainty::Unconfirmed);
     if may_discard {
         cx.store.discard_damage(id);
     }
@@ -320,8 +330,9 @@ fn start_over(cx: &mut Context, id: PartitionId) -> bool {
     let may_start_over = cx.store.set_aside(id, 0, Certainty::Unconfirmed);
     if may_start_over {
         let (log, start) = (cx.log(id), cx.log(id).start());
-        let (epoch, past) = (log.epoch_at(start - 1), log.producers_before(start));
-        cx.store.restart_at(id, start, epoch, past);
+        let (history, past) = (log.history_for(None), log.producers_before(start));
+        cx.store.restart_at(id, start, past);
+        cx.store.expect(id, history);
     }
     may_start_over
 }

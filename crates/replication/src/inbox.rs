@@ -182,6 +182,13 @@ impl Replicas {
         self.roles.values_mut().for_each(|role| role.stop_leading(&mut self.cx));
     }
 
+    /// Any of its logs may then lack records.
+    pub(crate) fn stop_leading_if_reverted(&mut self) {
+        if self.cx.is_reverted {
+            self.stop_leading();
+        }
+    }
+
     fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
         let image = &self.cx.image;
         if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
@@ -201,7 +208,8 @@ impl Replicas {
             && leader.epoch == session.epoch
             && leader.has_follower(from)
         {
-            return leader.handle_follower(&mut self.cx, from, session, said);
+            leader.handle_follower(&mut self.cx, from, session, said);
+            return self.stop_leading_if_reverted();
         }
         let image = &self.cx.image;
         let may_come = match image.partition(id) {
@@ -210,7 +218,7 @@ impl Replicas {
         };
         // Only one message is kept, and a follower does not repeat these. A late report of an earlier session must not displace it.
         if may_come
-            && matches!(said, FromFollower::Follow(_) | FromFollower::Damaged | FromFollower::Leave(_))
+            && matches!(said, FromFollower::Follow(..) | FromFollower::Damaged | FromFollower::Leave(_))
             && let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut())
         {
             link.early.insert(id, (session, said));

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Cutoffs, PastProducers, Patch};
+use shoal_storage::{Cutoffs, History, PastProducers, Patch, Reign};
+
+use crate::fingerprints::Fingerprints;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -74,10 +76,10 @@ pub struct Session {
     pub attempt: u32,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromFollower {
-    /// Opens a session.
-    Follow(Position),
+    /// Opens a session, and shows the batches that the leader is likely to ask for, if they are in memory.
+    Follow(Position, Fingerprints),
     /// Opens a session only to ask leave to cut a damaged log that cannot be mended.
     Damaged,
     /// The log is synced this far, and so is its stamp of this epoch.
@@ -90,12 +92,17 @@ pub enum FromFollower {
     Saved(Offset),
     /// Answers `Compact`: the log has [promised](shoal_storage::Log::promised) this much, and that is synced.
     Promised(Offset),
+    /// Answers `Show`.
+    Shown(Fingerprints),
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
-    pub last_epoch: Option<LeaderEpoch>,
+    /// Of its last record, and of the last that it knows to be committed.
+    pub last: Option<Reign>,
+    pub last_committed: Option<Reign>,
+    pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
     pub end: Offset,
     /// The high watermark, as far as it knows.
@@ -112,23 +119,19 @@ pub struct Position {
 pub enum FromLeader {
     /// Your log is a prefix of mine. Batches follow, from a log that is cut off, purged and clean this far.
     Begin {
+        history: History,
         epoch_start: Offset,
         cutoffs: Cutoffs,
         purged: Offset,
         clean_before: Offset,
     },
-    /// It is not. This is my newest epoch that is not after your last, and where it ends.
-    /// See [`Log::comparable_from`](shoal_storage::Log::comparable_from) for the other field.
-    Diverged {
-        epoch_end: Option<(LeaderEpoch, Offset)>,
-        comparable_from: Offset,
-    },
-    /// What you would need is gone, or has expired: start afresh here, after a record of this epoch.
+    /// It is not. Cut it where it parts from this.
+    Diverged(History),
+    /// What you would need is gone, or has expired: start afresh here.
     Restart {
         start: Offset,
-        epoch: Option<LeaderEpoch>,
+        history: History,
         past: PastProducers,
-        comparable_from: Offset,
     },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
@@ -139,6 +142,8 @@ pub enum FromLeader {
     /// This much of the log is to go. It is also said in a session that carries no batches.
     Delete(Cutoffs),
     Compact(Compaction),
+    /// Before I can say whether your log is a prefix of mine, show me its batches from here on.
+    Show(Offset),
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.
@@ -155,7 +160,7 @@ impl FromLeader {
     /// What the receiver gives credit for once it has synced the message, as it does for a batch.
     pub fn credited_bytes(&self) -> usize {
         match self {
-            Self::Restart { past, .. } => past.bytes() as usize,
+            Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
             Self::Committed(high_watermark) => size_of_val(high_watermark),
             _ => 0,
         }

@@ -35,8 +35,6 @@ pub struct Replicas {
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    /// Ours, whose lineage may have yet to say what was kept of the records from before a take-over.
-    pub(crate) taken_over: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
@@ -54,6 +52,7 @@ pub struct Replicas {
     stride: Stride,
     /// Since the last poll.
     sync_ended: bool,
+    must_exit: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     jobs: Vec<Job>,
@@ -93,7 +92,6 @@ impl Replicas {
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             expected_leftovers: BTreeSet::new(),
-            taken_over: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),
@@ -108,6 +106,7 @@ impl Replicas {
             comparison: Comparison::default(),
             stride: Stride::default(),
             sync_ended: false,
+            must_exit: false,
             credits: Vec::new(),
             jobs: Vec::new(),
         }
@@ -191,6 +190,7 @@ impl Replicas {
             self.review(outputs);
         }
         self.feed_laggards();
+        self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
         mark!("replication: a turn only syncs", if step == Step::Sync);
@@ -200,7 +200,7 @@ impl Replicas {
             Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),
         }
         self.read_storage_notices();
-        outputs.extend(std::mem::take(&mut self.cx.is_reverted).then_some(Output::Reverted));
+        outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
             self.cx.links.flush(outputs);
@@ -264,6 +264,7 @@ impl Replicas {
                 AfterSync::FollowerDeleted(leader, session, start) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
+                AfterSync::Reverted => self.must_exit = true,
                 AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
                 AfterSync::Probed(link) => {
                     cx.links.owner(link).into_iter().for_each(|peer| cx.links.send(peer, &Message::Probed));
@@ -275,7 +276,12 @@ impl Replicas {
     fn read_storage_notices(&mut self) {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
-                storage::Notice::Loaded(id) => id,
+                storage::Notice::Loaded(id) => {
+                    if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {
+                        follower.show(&mut self.cx);
+                    }
+                    id
+                }
                 storage::Notice::Expired(id, expiry) => {
                     self.handle_expired(id, expiry);
                     continue;

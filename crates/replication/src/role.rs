@@ -162,7 +162,6 @@ impl Replicas {
             self.damaged.entry(id).or_default();
         }
         self.plan_verification(id, partition);
-        self.note_take_over(id);
         let cx = &mut self.cx;
         if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
             leader.handle_metadata(cx, partition, &topic.config);

@@ -2,36 +2,37 @@
 //!
 //! While every leader is vouched for by the one before, whatever a follower must drop was never committed.
 //! That chain can break: more disks forget than we allow for, an operator forces a leader, or the metadata is
-//! rolled back. This replica may then hold the last copy. So each function here returns `true` only if the
+//! rolled back. This replica may then hold the last copy. So [`may_cut`] returns `true` only if the
 //! records are known to be dispensable, or have been set aside. Otherwise it starts setting them aside, and
 //! its caller is run again when that is done.
 
 use shoal_base::{LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::{Doubt, Image, Past, Request, SetAside};
-use shoal_storage::{Certainty, Log};
+use shoal_metadata::{Image, Request, SetAside};
+use shoal_storage::{Certainty, Log, Parting};
 
 use crate::Replicas;
 use crate::context::Context;
 use crate::role::Role;
 
-/// For records from `from` on, where the leader has others or none. Before `comparable_from` it may only seem so.
-pub fn may_cut(cx: &mut Context, id: PartitionId, from: Offset, comparable_from: Offset) -> bool {
-    match (is_loss(cx, id, from, comparable_from), doubt(cx, id)) {
+/// For the records from where the log parts from the leader's.
+pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
+    match (is_loss(cx, id, parting), doubted_from(cx, id)) {
         (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
-            cx.store.set_aside(id, from, Certainty::Committed)
+            cx.store.set_aside(id, parting.earliest, Certainty::Committed)
         }
         (_, Some(_)) => {
             mark!("replication: a follower cuts its log after an election among restarted replicas");
-            cx.store.set_aside(id, from, Certainty::Unconfirmed)
+            cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
         }
         (_, None) => true,
     }
 }
 
-/// Whether a cut at `from` takes committed records for good. Compaction may have let those replace earlier ones.
-pub fn is_loss(cx: &Context, id: PartitionId, from: Offset, comparable_from: Offset) -> bool {
-    certainty(cx.log(id), lacking_from(cx, id, from, comparable_from)) == Certainty::Committed
+/// Whether the leader lacks committed records. Where it does not know its own history, only the lineage can clear them.
+pub fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
+    let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));
+    lacking_from.max(cx.log(id).start()) < cx.log(id).committed()
 }
 
 /// Whether a leader has been forced since the log last agreed with one.
@@ -39,42 +40,16 @@ pub fn has_missed_override(cx: &Context, id: PartitionId) -> bool {
     cx.image.lineage(id).is_some_and(|lineage| lineage.has_override_after(cx.log(id).agreed_epoch()))
 }
 
-/// For the whole log, which the leader is believed to hold or to have deleted. Nobody has compared them.
-pub fn may_discard(cx: &mut Context, id: PartitionId) -> bool {
-    may_discard_lacking(cx, id, Offset::MAX)
-}
-
-/// For the whole log. The leader has deleted what lies before `start`, and has other records from there on.
-pub fn may_restart(cx: &mut Context, id: PartitionId, start: Offset, comparable_from: Offset) -> bool {
-    may_discard_lacking(cx, id, lacking_from(cx, id, start, comparable_from))
-        && may_cut(cx, id, start, comparable_from)
-}
-
-/// Records are set aside only once, so the file's name must tell of those that the leader is known to lack as well.
-fn may_discard_lacking(cx: &mut Context, id: PartitionId, lacking_from: Offset) -> bool {
-    let (log, Some(Doubt { from, loss_from, is_pending })) = (cx.log(id), doubt(cx, id)) else { return true };
-    if from.max(log.start()) >= log.end() {
-        return true;
-    }
-    mark!("replication: records that nobody has compared are set aside", if !is_pending);
-    !is_pending && cx.store.set_aside(id, from, certainty(log, loss_from.min(lacking_from)))
-}
-
-/// Where the leader surely lacks our records, if its log seems to differ from `from` on.
-fn lacking_from(cx: &Context, id: PartitionId, from: Offset, comparable_from: Offset) -> Offset {
-    doubt(cx, id).map_or(comparable_from, |it| it.loss_from.min(comparable_from)).max(from)
-}
-
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
 /// dealt with when the two logs are compared.
 pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
-    let start = doubt(cx, id).map_or(start, |doubt| doubt.from.min(start));
+    let start = doubted_from(cx, id).map_or(start, |from| from.min(start));
     cx.store.raise_start(id, start);
 }
 
 /// The leader has all that the log holds, so no earlier election casts doubt on it any more.
 pub fn note_match(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) {
-    if doubt(cx, id).is_some() {
+    if doubted_from(cx, id).is_some() {
         cx.store.note_match(id, epoch);
     }
 }
@@ -84,30 +59,14 @@ pub fn is_of_another_topic(image: &Image, id: PartitionId, log: &Log) -> bool {
     log.label().zip(image.topic(id.topic)).is_some_and(|(label, topic)| label.uuid != topic.uuid)
 }
 
-/// The committed records of this log that today's leader may lack.
-fn doubt(cx: &Context, id: PartitionId) -> Option<Doubt> {
-    let log = cx.log(id);
+/// From where on today's leader may lack committed records of this log, as far as the metadata can tell.
+fn doubted_from(cx: &Context, id: PartitionId) -> Option<Offset> {
+    let agreed = cx.log(id).agreed_epoch();
     // Only metadata that was rolled back can be behind the log.
-    if log.agreed_epoch() > Some(cx.image.partition(id)?.epoch) {
-        return Some(Doubt::from(0));
+    if agreed > Some(cx.image.partition(id)?.epoch) {
+        return Some(0);
     }
-    cx.image.lineage(id)?.doubt(cx.me.id, &PastOf(log))
-}
-
-pub struct PastOf<'a>(pub &'a Log);
-
-impl Past for PastOf<'_> {
-    fn agreed_epoch(&self) -> Option<LeaderEpoch> {
-        self.0.agreed_epoch()
-    }
-
-    fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
-        self.0.end_of_past_epoch(epoch)
-    }
-}
-
-fn certainty(log: &Log, from: Offset) -> Certainty {
-    if from.max(log.start()) < log.committed() { Certainty::Committed } else { Certainty::Unconfirmed }
+    cx.image.lineage(id)?.doubted_from(agreed)
 }
 
 impl Replicas {

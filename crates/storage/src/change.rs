@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{Label, PastProducers};
+use crate::log::{History, Label, PastProducers};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -23,6 +23,7 @@ pub(crate) enum Change {
     RaiseStart(Offset),
     Restart {
         start: Offset,
+        /// Format 8 and earlier gave that of the record before `start`. Today an `Expect` follows.
         epoch: Option<LeaderEpoch>,
         past: Box<PastProducers>,
     },
@@ -37,6 +38,8 @@ pub(crate) enum Change {
     Uptime(u64),
     /// Raises [`Log::promised`](crate::Log::promised).
     Promise(Offset),
+    /// Who has written, or will write, the records that the log has yet to get.
+    Expect(History),
 }
 
 impl Change {
@@ -54,6 +57,7 @@ impl Change {
         let carried = match self {
             Self::Append { batch, .. } => batch.0.len() as u64,
             Self::Restart { past, .. } => past.bytes(),
+            Self::Expect(history) => history.bytes(),
             _ => 0,
         };
         size_of::<Entry>() as u64 + carried

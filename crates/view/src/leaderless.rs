@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Image, Lineage, Partition, words};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_metadata::{Image, Partition, words};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leaderless {
@@ -54,8 +54,9 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
             format!(", even if it is still on {}", words::brokers(&down))
         };
         let up = words::brokers(&up);
-        // The decisions that a take-over has lost may have dropped any member.
-        Some(match image.lineage(id).is_some_and(Lineage::awaits_inheritance) {
+        // The decisions that a take-over has lost may have dropped any member. Each that was found dead since has ended an epoch.
+        let lately = LeaderEpoch(partition.epoch.0.saturating_sub(partition.replicas.len() as i32 + 1));
+        Some(match image.lineage(id).is_some_and(|lineage| lineage.has_take_over_after(Some(lately))) {
             true => format!(
                 "every write acknowledged since {up} last was in sync, which the take-over has left unknown{spare}"
             ),
@@ -75,8 +76,8 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
 
 #[cfg(test)]
 mod tests {
-    use shoal_base::{LeaderEpoch, TopicId};
-    use shoal_metadata::{Delta, Endpoint, Record, Registration};
+    use shoal_base::TopicId;
+    use shoal_metadata::{Delta, Endpoint, Lineage, Record, Registration};
 
     use super::*;
 
@@ -94,7 +95,7 @@ mod tests {
             floating_ip: None,
         };
         let mut lineage = Lineage::default();
-        lineage.add_take_over(LeaderEpoch(9), LeaderEpoch(0));
+        lineage.add_take_over(LeaderEpoch(9));
         let mut image = Image::default();
         let mut risk_after = |record| {
             image.apply(record, &mut Delta::default());

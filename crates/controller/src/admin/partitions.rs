@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Floor, Motion, Partition, Prefix, Record, RefusalKind, Replica, Standing};
+use shoal_metadata::{Floor, Motion, Partition, Record, RefusalKind, Replica, Standing};
 
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
@@ -135,12 +135,11 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     // Committed records are the same in every log, unless a decision that parted their histories has been forgotten.
     let report =
         reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
-    let reach = report.and_then(|it| Some(Prefix { epoch: it.stamp?, end: it.end }));
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
-    let parted_from = reach.and_then(|it| image.lineage(id)?.parted_from(it.epoch, before.epoch));
+    let parted_from = report.and_then(|it| image.lineage(id)?.parted_from(it.stamp?, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
     let epoch = reports.crown(draft, id, &before, after, best.broker);
-    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed, reach));
+    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed));
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! Brokers fail, restart and resign, one short story each.
 
+use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
 use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};

@@ -1,10 +1,12 @@
-//! A lineage's encoding. Folders of format 7 and earlier have two lists and an optional origin. Today both lists are empty,
-//! and a third variant of that option holds everything.
+//! A lineage's encoding. Folders of format 7 and earlier have two lists and an optional origin. Since then both lists are
+//! empty, and a further variant of that option holds everything.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shoal_base::{BrokerId, LeaderEpoch, Offset};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, Skip};
 
-use super::{Lineage, RECOVERIES_KEPT, Recovery};
+use super::{Lineage, RECOVERIES_KEPT, Recovery, Removal};
 
 #[derive(Serialize, Deserialize)]
 struct Stored<Whole> {
@@ -18,7 +20,44 @@ struct Stored<Whole> {
 enum Rest<Whole> {
     NoOrigin,
     Origin(Vec<BrokerId>),
+    Of8(Box<Of8>),
     Whole(Whole),
+}
+
+/// Format 8 also kept guesses at what the logs now say themselves.
+#[derive(Serialize, Deserialize)]
+struct Of8 {
+    recoveries: Vec<(LeaderEpoch, RecoveryOf8)>,
+    summary: Option<(LeaderEpoch, Offset)>,
+    guesses: (Vec<(BrokerId, Offset)>, Vec<Prefix>),
+    removals: Vec<Removal>,
+    origin: Option<Vec<BrokerId>>,
+    stand_ins: BTreeMap<BrokerId, BrokerId>,
+    skips: Vec<Skip>,
+    forgotten_promise: Offset,
+}
+
+type Prefix = (LeaderEpoch, Offset);
+type Inheritance = (LeaderEpoch, Option<Prefix>, Vec<Prefix>, bool);
+
+#[derive(Serialize, Deserialize)]
+enum RecoveryOf8 {
+    Election(Offset),
+    Override(Offset, Option<Prefix>),
+    TakeOver(Option<LeaderEpoch>, Option<Inheritance>),
+}
+
+impl From<Of8> for Lineage {
+    fn from(
+        Of8 { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise, .. }: Of8,
+    ) -> Self {
+        let recoveries = Vec::from_iter(recoveries.into_iter().map(|(epoch, recovery)| match recovery {
+            RecoveryOf8::Election(end) => (epoch, Recovery::Election { end }),
+            RecoveryOf8::Override(committed, _) => (epoch, Recovery::Override { committed }),
+            RecoveryOf8::TakeOver(..) => (epoch, Recovery::TakeOver),
+        }));
+        Self { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise }
+    }
 }
 
 #[derive(Serialize)]
@@ -39,18 +78,16 @@ impl<'de> Deserialize<'de> for Lineage {
         let Stored { recoveries, removals, rest } = Stored::deserialize(from)?;
         let mut lineage = match rest {
             Rest::Whole(Owned(lineage)) => return Ok(lineage),
+            Rest::Of8(lineage) => return Ok(Self::from(*lineage)),
             Rest::NoOrigin => Self::default(),
             Rest::Origin(origin) => Self { origin: Some(origin), ..Self::default() },
         };
         // In a full list the oldest stood for any number of earlier ones.
         if let Some(&(last, from)) = recoveries.first().filter(|_| recoveries.len() == RECOVERIES_KEPT) {
             lineage.summary = Some((last, from.max(0)));
-            lineage.unwitnessed.extend((from < 0).then_some((last, 0)));
         }
-        lineage.unwitnessed.extend(recoveries.iter().filter(|&&(_, end)| end >= 0));
         for (epoch, end) in recoveries {
-            let take_over = Recovery::TakeOver { known: None, inherited: None };
-            lineage.add(epoch, if end < 0 { take_over } else { Recovery::Election { end } });
+            lineage.add(epoch, if end < 0 { Recovery::TakeOver } else { Recovery::Election { end } });
         }
         removals.into_iter().for_each(|(broker, epoch)| lineage.add_removal(broker, epoch));
         Ok(lineage)

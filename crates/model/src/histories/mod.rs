@@ -37,7 +37,7 @@ pub enum Rule {
     LeaderYieldsToItsOwnStamp,
     /// It clears its stamp first.
     YieldingClearsTheStamp,
-    /// The assumption: after a revert, the last other copy of an acknowledged record is heard before it is dropped.
+    /// The assumption: after a revert, the last copy that knows of an acknowledged record is heard before it is dropped.
     SomeHolderIsHeard,
 }
 
@@ -100,7 +100,7 @@ impl Model for Histories {
                 state.copies_agree()
             }),
             Property::always("nothing that was acknowledged is lost", |model: &Self, state: &State| {
-                model.holders_may_be_away || !state.harm.is_lost
+                model.holders_may_be_away || state.has_lost_nothing()
             }),
             Property::always("alarms are exact", |_, state: &State| !state.harm.is_alarm_wrong),
             Property::always("no copy of a leader's record is cut", |_, state: &State| {

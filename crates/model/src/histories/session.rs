@@ -17,10 +17,8 @@ impl Histories {
             if self.keeps(Rule::CutIsWhereLogsDiffer) { parting } else { parting.min(theirs.committed) };
         let shared = theirs.log.agreement(&ours.log);
         let is_alarming = |from: u8| from.max(theirs.start) < theirs.committed;
-        let owed = theirs.log.agreement(&state.acknowledged).max(theirs.log.agreement(&state.served));
         state.harm.is_alarm_wrong |= is_alarming(cut) != is_alarming(shared);
         state.harm.is_cut_needless |= cut < shared;
-        state.harm.is_lost |= standing != Standing::Behind && cut < owed;
 
         // What the leader has deleted is skipped.
         let log = if cut < ours.start { ours.log.prefix(ours.start) } else { theirs.log.prefix(cut) };
@@ -57,9 +55,9 @@ impl Histories {
             _ if self.keeps(Rule::LeadersTailIsCompared) => committed.min(ours.committed),
             _ => committed,
         };
-        // If the very first differs, the logs may have parted earlier.
+        // If a batch differs that both have committed, the logs may have parted earlier.
         first_difference(from)
-            .and_then(|at| if at == from { first_difference(0) } else { Some(at) })
+            .and_then(|at| if at < committed.min(ours.committed) { first_difference(0) } else { Some(at) })
             .unwrap_or(end)
     }
 

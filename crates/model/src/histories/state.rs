@@ -62,7 +62,7 @@ pub struct Used {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Harm {
-    pub is_lost: bool,
+    pub is_overwritten: bool,
     pub is_alarm_wrong: bool,
     pub is_cut_needless: bool,
     pub wins_in_vain: bool,
@@ -121,8 +121,14 @@ impl State {
         self.with(Standing::Trusted).chain(self.with(Standing::Suspect))
     }
 
-    pub fn holds_what_was_acknowledged(&self, broker: usize) -> bool {
-        self.brokers[broker].log.starts_with(&self.acknowledged)
+    pub fn knows_what_was_acknowledged(&self, broker: usize) -> bool {
+        let Broker { log, committed, .. } = self.brokers[broker];
+        log.prefix(committed).starts_with(&self.acknowledged)
+    }
+
+    pub fn has_lost_nothing(&self) -> bool {
+        let is_held = |records: &Log| self.in_sync().any(|it| self.brokers[it].log.starts_with(records));
+        is_held(&self.acknowledged) && is_held(&self.served) && !self.harm.is_overwritten
     }
 
     pub fn begin_epoch(&mut self, leader: Option<usize>) {
@@ -155,7 +161,8 @@ impl State {
     /// A leader does both as soon as it can. That it is slow to is the same as that a follower is.
     pub fn commit_and_acknowledge(&mut self) {
         let Some(leader) = self.leader() else { return };
-        if self.in_sync().any(|it| it != leader && !self.in_session[it]) {
+        let counts = |it: usize| self.in_session[it] && self.brokers[it].stamp == Some(self.metadata.epoch);
+        if !self.in_sync().all(|it| it == leader || counts(it)) {
             return;
         }
         let held = self.in_sync().map(|it| self.brokers[it].log.end()).min().unwrap_or(0);
@@ -164,7 +171,7 @@ impl State {
         self.served = ours.log.prefix(ours.committed);
         let known =
             self.served.prefix(self.in_sync().map(|it| self.brokers[it].committed).min().unwrap_or(0));
-        self.harm.is_lost |= !self.holds_what_was_acknowledged(leader);
+        self.harm.is_overwritten |= !self.brokers[leader].log.starts_with(&self.acknowledged);
         if known.end() > self.acknowledged.end() {
             self.acknowledged = known;
         }

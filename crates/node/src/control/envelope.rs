@@ -49,6 +49,7 @@ pub enum Letter {
     IdInUse(SocketAddr),
     /// A copy of a datagram, since those do not seem to get through.
     Datagram(shoal_membership::Message),
+    Inquiry(shoal_replication::Inquiry),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

@@ -72,6 +72,9 @@ impl ControlPlane {
             }
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Reverted) => self.outputs.push(super::exit_of_a_reverted_run()),
+            ControlInput::Data(FromData::Inquiry(to, inquiry)) => {
+                self.send(now, to, Letter::Inquiry(inquiry))
+            }
             ControlInput::Data(FromData::Clients(clients)) => {
                 self.tickles.handle_clients(clients);
                 self.leave_client_list(now.at);
@@ -131,6 +134,9 @@ impl ControlPlane {
             }
             Letter::IdInUse(address) => self.life.handle_id_in_use(now.at, address),
             Letter::Datagram(message) => self.membership.handle_message(now, from, message, Way::Tcp),
+            Letter::Inquiry(inquiry) => {
+                self.outputs.push(ControlOutput::Data(ToData::Inquiry(from, inquiry)))
+            }
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {

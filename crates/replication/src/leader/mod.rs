@@ -10,6 +10,7 @@ mod deletion;
 mod drought;
 mod in_sync;
 mod lease;
+mod matching;
 mod overhang;
 mod progress;
 mod sessions;
@@ -20,7 +21,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, SequenceCheck};
+use shoal_storage::{Cutoffs, History, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -87,6 +88,7 @@ impl Leader {
     pub fn new(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) -> Self {
         let epoch_start = cx.log(id).end();
         cx.store.begin_leading(id);
+        cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);

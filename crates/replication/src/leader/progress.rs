@@ -6,6 +6,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::Standing;
 
 use super::deletion::Deletions;
+use super::matching::Matching;
 use crate::message::Session;
 use crate::patience::Stopwatch;
 
@@ -92,6 +93,7 @@ pub struct Progress {
     /// The high watermark waits for it though it is not in sync on record: it has been proposed, and the
     /// controller may already have admitted it, or it is about to be.
     pub joining: bool,
+    pub matching: Option<Box<Matching>>,
     pub feed: Feed,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
@@ -118,6 +120,7 @@ impl Progress {
             live: false,
             arriving: false,
             joining: false,
+            matching: None,
             feed: Feed::None,
             is_full,
             is_damaged: false,

@@ -1,8 +1,6 @@
-//! The leader's side of a session: finding where a follower's log agrees, and feeding it from there.
+//! The leader's side of a session: hearing where a follower stands, and feeding it from there.
 
-use std::cmp::Ordering;
-
-use shoal_base::{BrokerId, LeaderEpoch, Offset, mark};
+use shoal_base::{BrokerId, Offset, mark};
 use shoal_metadata::Standing;
 use shoal_storage::{Log, Lookup};
 
@@ -36,106 +34,81 @@ impl Leader {
         session: Session,
         said: FromFollower,
     ) {
-        let (id, epoch_start) = (self.id, self.epoch_start);
+        let log = cx.log(self.id);
         let Some(follower) = self.follower(from) else { return };
-        let log = cx.log(id);
-
-        if let FromFollower::Synced(synced) = said {
-            if follower.was_sent(session, synced) {
+        match said {
+            FromFollower::Synced(synced) if follower.was_sent(session, synced) => {
                 follower.durability.records.reach(synced, log.end(), cx.now.at);
                 self.advance(cx);
             }
-        } else if let FromFollower::Saved(saved) = said {
-            if follower.was_sent(session, saved) {
+            FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
                 let awaited = if follower.counts() { log.committed() } else { 0 };
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
                 self.advance(cx);
             }
-        } else if let FromFollower::Deleted(start) = said {
-            follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
-        } else if let FromFollower::Promised(before) = said {
-            follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before));
-        } else {
-            follower.feed = Feed::None;
-            follower.durability.forget();
-            follower.would_cut.take_if(|told_in| *told_in != session);
-            follower.deletions = Some(Deletions::new(session));
-            if let FromFollower::Follow(position) | FromFollower::Leave(position) = said {
-                follower.is_full = position.is_full;
-                follower.is_damaged = position.is_damaged || follower.would_cut.is_some();
-                self.learn_high_watermark(cx, position);
+            FromFollower::Synced(_) | FromFollower::Saved(_) => {}
+            FromFollower::Deleted(start) => {
+                follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start))
             }
-        }
-        match said {
-            FromFollower::Follow(position) => match objection(cx.log(id), position) {
-                None => {
-                    self.begin_streaming(cx, from, session, position);
-                    let (cutoffs, purged) = self.compare_deletions(cx, from, position);
-                    let clean_before = cx.log(id).clean_before();
-                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged, clean_before };
-                    cx.links.send(from, &Message::ToFollower(session, begin));
-                    self.tell_high_watermark(cx);
+            FromFollower::Promised(before) => {
+                follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before))
+            }
+            FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
+            FromFollower::Follow(position, shown) => {
+                follower.open_at(session, position, log);
+                if position.has_parted_from(log) {
+                    self.part_with(cx, from, session, position, None);
+                } else {
+                    self.begin_matching(cx, from, session, position);
+                    self.handle_shown(cx, from, session, shown);
                 }
-                Some(Objection::Diverged(_)) if self.has_forgotten(cx, from, position) => {
-                    cx.is_reverted = true
+            }
+            FromFollower::Leave(position) => {
+                follower.open_at(session, position, log);
+                if position.is_full && !position.has_parted_from(log) && !must_restart(log, position) {
+                    follower.feed = Feed::Unfit { session, end: position.end };
+                    self.learn_high_watermark(cx, position);
                 }
-                Some(Objection::Diverged(ours)) => {
-                    let diverged = FromLeader::Diverged {
-                        epoch_end: ours,
-                        comparable_from: cx.log(id).comparable_from(),
-                    };
-                    cx.links.send(from, &Message::ToFollower(session, diverged));
-                }
-                Some(Objection::MustRestart) => {
-                    self.follower(from)
-                        .into_iter()
-                        .for_each(|f| f.feed = Feed::Restarting { session, not_before: 0 });
-                    cx.links.peer(from).into_iter().for_each(|peer| peer.fall_behind(id));
-                }
-            },
+            }
             FromFollower::Damaged => {
-                if let Some(follower) = self.follower(from) {
-                    (follower.feed, follower.would_cut) = (Feed::Damaged, Some(session));
-                    follower.is_damaged = true;
-                }
+                follower.open(session);
+                (follower.feed, follower.would_cut, follower.is_damaged) =
+                    (Feed::Damaged, Some(session), true);
             }
-            FromFollower::Leave(position)
-                if position.is_full && objection(cx.log(id), position).is_none() =>
-            {
-                self.follower(from)
-                    .into_iter()
-                    .for_each(|f| f.feed = Feed::Unfit { session, end: position.end });
-            }
-            FromFollower::Synced(_)
-            | FromFollower::Saved(_)
-            | FromFollower::Deleted(_)
-            | FromFollower::Promised(_)
-            | FromFollower::Leave(_) => {}
         }
         self.watch(cx);
     }
 
-    /// Whether a trusted follower has records that we must once have had: some of our own epoch, or committed ones from
-    /// leaders that vouched for us. Only a machine that was put back with its memory goes on leading without them.
-    fn has_forgotten(&self, cx: &Context, from: BrokerId, theirs: Position) -> bool {
-        let is_trusted =
-            self.followers.iter().any(|it| it.broker == from && it.standing == Standing::Trusted);
-        let Some(last_epoch) = theirs.last_epoch.filter(|_| is_trusted) else { return false };
-        let has_parted =
-            || cx.image.lineage(self.id).and_then(|it| it.parted_from(last_epoch, self.epoch)).is_some();
-        match last_epoch.cmp(&self.epoch) {
-            Ordering::Equal => theirs.end > cx.log(self.id).end(),
-            Ordering::Less => theirs.committed > theirs.start.max(self.epoch_start) && !has_parted(),
-            Ordering::Greater => false,
+    /// The follower's log has proved to be a prefix of ours.
+    pub(super) fn begin_session(
+        &mut self,
+        cx: &mut Context,
+        with: BrokerId,
+        session: Session,
+        theirs: Position,
+    ) {
+        let (id, epoch_start) = (self.id, self.epoch_start);
+        self.watch(cx);
+        if must_restart(cx.log(id), theirs) {
+            self.follower(with)
+                .into_iter()
+                .for_each(|f| f.feed = Feed::Restarting { session, not_before: 0 });
+            return cx.links.peer(with).into_iter().for_each(|peer| peer.fall_behind(id));
         }
+        self.learn_high_watermark(cx, theirs);
+        self.begin_streaming(cx, with, session, theirs);
+        let (cutoffs, purged) = self.compare_deletions(cx, with, theirs);
+        let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
+        let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
+        cx.links.send(with, &Message::ToFollower(session, begin));
+        self.tell_high_watermark(cx);
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
     /// One that is no more than the follower's start shows nothing, since it may have skipped an overhang.
     fn learn_high_watermark(&mut self, cx: &mut Context, theirs: Position) {
         let (log, committed) = (cx.log(self.id), theirs.committed.min(self.epoch_start));
-        let is_prefix = || theirs.last_epoch.is_some() && objection(log, theirs).is_none();
-        if theirs.is_full && theirs.committed > theirs.start && committed > log.committed() && is_prefix() {
+        if theirs.is_full && theirs.committed > theirs.start && committed > log.committed() {
             mark!("replication: a leader learns the high watermark from a full follower");
             self.commit(cx, committed);
         }
@@ -158,7 +131,7 @@ impl Leader {
     /// What the follower has synced stays true; what was on its way may be lost.
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
-            (follower.feed, follower.deletions) = (Feed::None, None);
+            (follower.matching, follower.feed, follower.deletions) = (None, Feed::None, None);
         }
     }
 
@@ -176,6 +149,9 @@ impl Leader {
 
     /// Sends a lagging follower its next piece of the log.
     pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, may_rebuild: bool) -> Fed {
+        if !self.go_on_matching(cx, to) {
+            return Fed::Loading;
+        }
         let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
         let rebuilding = follower.arriving && !follower.counts();
@@ -264,24 +240,24 @@ impl Leader {
     }
 }
 
-enum Objection {
-    Diverged(Option<(LeaderEpoch, Offset)>),
-    MustRestart,
+impl Progress {
+    fn open(&mut self, session: Session) {
+        (self.matching, self.feed, self.deletions) = (None, Feed::None, Some(Deletions::new(session)));
+        self.durability.forget();
+        self.would_cut.take_if(|told_in| *told_in != session);
+    }
+
+    fn open_at(&mut self, session: Session, theirs: Position, log: &Log) {
+        self.open(session);
+        (self.is_full, self.is_damaged) = (theirs.is_full, theirs.is_damaged || self.would_cut.is_some());
+        // What we have deleted at those offsets were other records.
+        self.deletions.take_if(|_| theirs.has_parted_from(log) && theirs.has_commit_beyond(log));
+    }
 }
 
-/// Why a follower whose log ends so cannot simply be sent the rest of ours. One leader wrote all records
-/// of an epoch, so two logs agree up to any offset where they have the same epoch.
-fn objection(log: &Log, Position { last_epoch, end, purged, .. }: Position) -> Option<Objection> {
-    if end < log.start() || would_miss_tombstones(log, end, purged) {
-        return Some(Objection::MustRestart);
-    }
-    let Some(last_epoch) = last_epoch else { return (end != log.start()).then_some(Objection::MustRestart) };
-    match log.end_of_epoch(last_epoch) {
-        Some((epoch, epoch_end)) if epoch == last_epoch && end <= epoch_end => None,
-        // The place where the logs part has been deleted here.
-        None if log.start() > 0 => Some(Objection::MustRestart),
-        ours => Some(Objection::Diverged(ours)),
-    }
+/// Whether a follower whose log is a prefix of ours cannot simply be sent the rest.
+fn must_restart(log: &Log, Position { last, end, purged, .. }: Position) -> bool {
+    end < log.start() || would_miss_tombstones(log, end, purged) || last.is_none() && end != log.start()
 }
 
 /// The producer state counts towards the round as batches do, so a follower that must restart thousands of
@@ -291,11 +267,11 @@ fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_befo
     follower.feed = Feed::None;
     let log = cx.log(session.partition);
     let start = log.start().max(not_before);
-    let (past, comparable_from) = (log.producers_before(start), log.comparable_from());
-    let message = FromLeader::Restart { start, epoch: log.epoch_at(start - 1), past, comparable_from };
+    let past = log.producers_before(start);
+    mark!("replication: a follower is restarted with the state of past producers", if past.bytes() > 0);
+    let message = FromLeader::Restart { start, history: log.history_for(None), past };
     let Some(peer) = cx.links.peer(follower.broker) else { return Fed::Nothing };
     let bytes = message.credited_bytes();
-    mark!("replication: a follower is restarted with the state of past producers", if bytes > 0);
     peer.send_on_credit(cx.now.at, session, message);
     Fed::Piece { batches: 0, bytes, rebuilding: false, more: false }
 }

@@ -102,13 +102,6 @@ impl Log {
         self.state.cleaning.purged
     }
 
-    /// Before this offset, compaction can make another log seem to differ from this one, though no record that
-    /// counts is missing here: tombstones are gone, or the epoch of a gap had to be guessed. That stays so when the
-    /// topic is no longer compacted.
-    pub fn comparable_from(&self) -> Offset {
-        self.purged().max(self.state.cleaning.gaps_before)
-    }
-
     /// Whether records from this offset on may have replaced earlier ones, here or in a log that it was copied from.
     pub fn may_be_compacted_by(&self, from: Offset) -> bool {
         self.clean_before() > from || self.was_sent_gaps()

@@ -1,67 +1,112 @@
-//! Where each leader's records begin, which is how two replicas find the point at which they part.
+//! Which leader wrote which of a log's records, which is how two replicas find the point at which they part.
+//!
+//! An epoch's number does not say that, since brokers that are restored from a backup give it out again. So each epoch is
+//! noted with the run that led in it. The table outlasts the records, and a new copy is sent all of it. So even a log that
+//! has been away for years can be compared with its leader's.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Offset};
+use shoal_base::{Incarnation, LeaderEpoch, Offset};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+use super::Log;
+
+/// So many reigns whose records have all been deleted are remembered. Each takes about 20 bytes of every checkpoint.
+const DELETED_KEPT: usize = 1000;
+
+/// One epoch of one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reign {
+    pub epoch: LeaderEpoch,
+    /// Format 8 and earlier did not note it.
+    pub writer: Option<Incarnation>,
+}
+
+/// A log's reigns, from its first or from a later one on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    beginnings: Vec<Beginning>,
+    /// It says nothing of later offsets, but who is to write them.
+    pub end: Offset,
+}
+
+/// From where on another log lacks this one's records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Parting {
+    pub earliest: Offset,
+    /// It is later only if the other has a stretch there whose epoch it has forgotten, or had to guess.
+    pub latest: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 struct Beginning {
-    epoch: LeaderEpoch,
-    /// Where the batches before it end.
+    reign: Reign,
     from: Offset,
-    /// Later than `from` if compaction had left a gap there. The epoch began somewhere between the two.
+    /// Later than `from` if the log was told of this reign only by a batch that followed a gap. It began between the two.
     first_batch: Offset,
 }
 
-/// So many epochs whose records have all been deleted are remembered.
-const DELETED_KEPT: usize = 32;
+/// The epoch, `from` and `first_batch`. With a writer the epoch is inverted, and the writer takes the last place.
+type Stored = (i32, Offset, i64);
 
-/// Both the epochs and their first offsets grow. Each `start` is the log's, and says which epochs have been deleted.
+impl From<Beginning> for Stored {
+    fn from(Beginning { reign: Reign { epoch, writer }, from, first_batch }: Beginning) -> Self {
+        writer.map_or((epoch.0, from, first_batch), |writer| (!epoch.0, from, writer.0.cast_signed()))
+    }
+}
+
+impl From<Stored> for Beginning {
+    fn from((epoch, from, last): Stored) -> Self {
+        let (epoch, writer, first_batch) = match epoch {
+            0.. => (epoch, None, last),
+            ..0 => (!epoch, Some(Incarnation(last.cast_unsigned())), from),
+        };
+        Self { reign: Reign { epoch: LeaderEpoch(epoch), writer }, from, first_batch }
+    }
+}
+
+/// Both the epochs and their first offsets grow. Those that begin at the log's end or later are only expected.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Epochs(Vec<Beginning>);
 
 impl Epochs {
-    pub fn note(&mut self, start: Offset, epoch: LeaderEpoch, from: Offset, first_batch: Offset) {
-        if self.last() != Some(epoch) {
+    /// Only a journal of format 8 or earlier has batches whose reign is not expected.
+    pub fn note(&mut self, Range { start, end }: Range<Offset>, epoch: LeaderEpoch, batch: Range<Offset>) {
+        let first_batch = batch.start.max(end);
+        let covering = self.0.iter().rfind(|it| it.from <= first_batch);
+        if covering.is_none_or(|it| it.reign.epoch != epoch) {
+            let expected = self.0.split_off(before(&self.0, end).len());
+            let unexpected = Beginning { reign: Reign { epoch, writer: None }, from: end, first_batch };
             // Only an emptied log can hold anything that this drops.
-            let is_earlier = |it: &Beginning| it.epoch < epoch && it.from < from;
-            if !self.0.last().is_none_or(is_earlier) {
+            if self.0.last().is_some_and(|last| last.reign.epoch > epoch) {
                 self.forget_deleted(start, 0);
-                self.0.retain(is_earlier);
+                self.0.retain(|it| it.reign.epoch < epoch);
             }
-            self.0.push(Beginning { epoch, from, first_batch });
+            self.extend(end, &[unexpected]);
+            self.extend(batch.end, &expected);
         }
     }
 
-    pub fn last(&self) -> Option<LeaderEpoch> {
-        self.0.last().map(|it| it.epoch)
+    pub fn expect(&mut self, end: Offset, history: &History) {
+        self.truncate(end);
+        self.extend(if self.0.is_empty() { 0 } else { end }, &history.beginnings);
     }
 
-    pub fn at(&self, start: Offset, offset: Offset) -> Option<LeaderEpoch> {
-        let held = self.held(start);
-        held[..held.partition_point(|it| it.from <= offset)].last().map(|it| it.epoch)
-    }
-
-    pub fn end_of(
-        &self,
-        start: Offset,
-        asked: LeaderEpoch,
-        log_end: Offset,
-    ) -> Option<(LeaderEpoch, Offset)> {
-        let held = self.held(start);
-        let (up_to, later) = held.split_at(held.partition_point(|it| it.epoch <= asked));
-        Some((up_to.last()?.epoch, later.first().map_or(log_end, |it| it.from)))
-    }
-
-    pub fn first_batch_after(&self, start: Offset, asked: LeaderEpoch) -> Option<Offset> {
-        self.held(start).iter().find(|it| it.epoch > asked).map(|it| it.first_batch)
-    }
-
-    pub fn truncate(&mut self, start: Offset, to: Offset) {
-        if to <= start {
-            self.forget_deleted(start, 0);
+    /// Adds those that are of later epochs.
+    fn extend(&mut self, not_before: Offset, beginnings: &[Beginning]) {
+        for &Beginning { reign, from, first_batch } in beginnings {
+            if self.0.last().is_none_or(|last| last.reign.epoch < reign.epoch) {
+                let from = from.max(not_before);
+                self.truncate(from);
+                self.0.push(Beginning { reign, from, first_batch: first_batch.max(from) });
+            }
         }
-        self.0.retain(|it| it.from < to);
-        self.0.iter_mut().for_each(|it| it.first_batch = it.first_batch.min(to));
+    }
+
+    pub fn truncate(&mut self, to: Offset) {
+        self.0.truncate(before(&self.0, to).len());
+        self.0.last_mut().into_iter().for_each(|last| last.first_batch = last.first_batch.min(to));
     }
 
     pub fn raise_start(&mut self, start: Offset) {
@@ -69,15 +114,103 @@ impl Epochs {
     }
 
     fn forget_deleted(&mut self, start: Offset, kept: usize) {
-        self.0.drain(..self.deleted(start).saturating_sub(kept));
+        self.0.drain(..deleted(&self.0, start).saturating_sub(kept));
+    }
+}
+
+fn before(beginnings: &[Beginning], end: Offset) -> &[Beginning] {
+    &beginnings[..beginnings.partition_point(|it| it.from < end)]
+}
+
+/// The reign of the record just before `start` does not count, so that even an emptied log has an epoch.
+fn deleted(beginnings: &[Beginning], start: Offset) -> usize {
+    before(beginnings, start).len().saturating_sub(1)
+}
+
+/// Those from this reign on.
+fn since(beginnings: &[Beginning], reign: Reign) -> Option<&[Beginning]> {
+    let at = beginnings.partition_point(|it| it.reign.epoch < reign.epoch);
+    beginnings.get(at).is_some_and(|it| it.reign == reign).then(|| &beginnings[at..])
+}
+
+impl History {
+    /// What a log that ends here is to expect, once it leads.
+    pub fn of_leader(epoch: LeaderEpoch, writer: Incarnation, end: Offset) -> Self {
+        let reign = Reign { epoch, writer: Some(writer) };
+        Self { beginnings: vec![Beginning { reign, from: end, first_batch: end }], end }
     }
 
-    fn held(&self, start: Offset) -> &[Beginning] {
-        &self.0[self.deleted(start)..]
+    pub fn bytes(&self) -> u64 {
+        size_of_val(&*self.beginnings) as u64
+    }
+}
+
+impl Log {
+    pub fn last_epoch(&self) -> Option<LeaderEpoch> {
+        self.reached().last().map(|it| it.reign.epoch)
     }
 
-    /// The epoch of the record just before `start` does not count, so that even an emptied log can be compared.
-    fn deleted(&self, start: Offset) -> usize {
-        self.0.partition_point(|it| it.from < start).saturating_sub(1)
+    /// Known from the record just before the start to the last.
+    pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
+        let epoch = self.reign_at(offset)?.epoch;
+        (self.held().first()?.reign.epoch <= epoch).then_some(epoch)
+    }
+
+    /// Known of deleted records too.
+    pub fn reign_at(&self, offset: Offset) -> Option<Reign> {
+        Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.reign)
+    }
+
+    /// The largest epoch up to `epoch` that has records, and where they end.
+    pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
+        let held = self.held();
+        let (up_to, later) = held.split_at(held.partition_point(|it| it.reign.epoch <= epoch));
+        Some((up_to.last()?.reign.epoch, later.first().map_or(self.end(), |it| it.from)))
+    }
+
+    /// No record of this epoch, or of an earlier one, ever lay at or after this offset. It exceeds the
+    /// [end of the epoch](Self::end_of_epoch) if that had to be guessed.
+    pub fn first_batch_after(&self, epoch: LeaderEpoch) -> Offset {
+        self.held().iter().find(|it| it.reign.epoch > epoch).map_or(self.end(), |it| it.first_batch)
+    }
+
+    /// Whether it has, or has deleted, that reign's records up to `end`.
+    pub fn has_reign(&self, reign: Reign, end: Offset) -> bool {
+        since(self.reached(), reign).is_some_and(|it| end <= it.get(1).map_or(self.end(), |next| next.from))
+    }
+
+    /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.
+    pub fn history_for(&self, last: Option<Reign>) -> History {
+        let known = last.and_then(|last| since(self.reached(), last));
+        let skipped = known.map_or(0, |known| self.reached().len() - known.len());
+        History { beginnings: self.state.epochs.0[skipped..].to_vec(), end: self.end() }
+    }
+
+    /// Logs agree as far as both have the last reign that they share.
+    pub fn parting_from(&self, other: &History) -> Parting {
+        let (ours, theirs) = (self.reached(), before(&other.beginnings, other.end));
+        let after = |at: usize| Some((ours.get(at + 1), since(theirs, ours[at].reign)?.get(1)));
+        let (earliest, our_next, their_next) = match (0..ours.len()).rev().find_map(after) {
+            Some((our_next, their_next)) => {
+                let their_end = their_next.map_or(other.end, |it| it.from);
+                (our_next.map_or(self.end(), |it| it.from).min(their_end), our_next, their_next.copied())
+            }
+            None => (0, None, theirs.first().map(|&first| Beginning { from: 0, ..first })),
+        };
+        let earliest = earliest.max(0);
+        let our_next_record = our_next.filter(|it| it.from == earliest).map_or(earliest, |it| it.first_batch);
+        let unknown = their_next.filter(|it| it.from <= our_next_record);
+        Parting {
+            earliest,
+            latest: unknown.map_or(earliest, |it| it.first_batch.min(other.end).max(earliest)),
+        }
+    }
+
+    fn reached(&self) -> &[Beginning] {
+        before(&self.state.epochs.0, self.end())
+    }
+
+    fn held(&self) -> &[Beginning] {
+        &self.reached()[deleted(self.reached(), self.start())..]
     }
 }

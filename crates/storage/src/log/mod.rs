@@ -20,6 +20,7 @@ use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
+pub use self::epochs::{History, Parting, Reign};
 use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
 use self::retention::Trimming;
@@ -127,29 +128,9 @@ impl Log {
         self.stamp().max(self.last_epoch()).max(self.state.matched)
     }
 
-    pub fn last_epoch(&self) -> Option<LeaderEpoch> {
-        self.state.epochs.last()
-    }
-
-    /// The largest epoch up to `epoch` that has records, and where they end.
-    pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
-        self.state.epochs.end_of(self.start(), epoch, self.end())
-    }
-
-    /// The same, but it also knows the latest epochs whose records this log has had and deleted.
-    pub fn end_of_past_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
-        self.state.epochs.end_of(0, epoch, self.end())
-    }
-
-    /// No record of this epoch, or of an earlier one, ever lay at or after this offset. It exceeds the
-    /// [end of the epoch](Self::end_of_epoch) if the log was sent a gap there, in which a client may have read.
-    pub fn first_batch_after(&self, epoch: LeaderEpoch) -> Offset {
-        self.state.epochs.first_batch_after(self.start(), epoch).unwrap_or(self.end())
-    }
-
-    /// Known from the record just before the start to the last.
-    pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
-        self.state.epochs.at(self.start(), offset).filter(|_| offset < self.end())
+    /// Whether to read from this offset on needs no disk.
+    pub fn is_in_memory(&self, from: Offset) -> bool {
+        from.max(self.start()) >= self.tail.from()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -254,6 +235,7 @@ impl Log {
             | Change::Commit(_)
             | Change::Purged(_)
             | Change::Promise(_)
+            | Change::Expect(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -299,6 +281,10 @@ impl Log {
                 self.promise(*before);
                 Vec::new()
             }
+            Change::Expect(history) => {
+                self.state.epochs.expect(self.state.end, history);
+                Vec::new()
+            }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
@@ -309,8 +295,11 @@ impl Log {
 
     fn append(&mut self, batch: &Batch, arrived: ClusterTime) {
         let (state, header) = (&mut self.state, batch.header());
-        // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
-        state.epochs.note(state.start, header.leader_epoch(), state.end, header.base_offset());
+        state.epochs.note(
+            state.start..state.end,
+            header.leader_epoch(),
+            header.base_offset()..header.end_offset(),
+        );
         if header.base_offset() > state.end {
             state.cleaning.gaps_before = header.base_offset();
         }
@@ -325,7 +314,7 @@ impl Log {
 
     fn truncate(&mut self, to: Offset) -> Vec<Segment> {
         let state = &mut self.state;
-        state.epochs.truncate(state.start, to);
+        state.epochs.truncate(to);
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
@@ -354,7 +343,7 @@ impl Log {
         let label = self.state.label.take();
         let mut empty = State { label, start, committed: start, end: start, producers, ..State::default() };
         if let Some(epoch) = epoch.filter(|_| start > 0) {
-            empty.epochs.note(start, epoch, start - 1, start - 1);
+            empty.epochs.note(0..start - 1, epoch, start - 1..start);
         }
         (self.tail, self.asked_clean, self.copied_clean) = (Tail::starting_at(start), 0, 0);
         std::mem::replace(&mut self.state, empty).segments

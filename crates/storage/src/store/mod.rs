@@ -45,7 +45,7 @@ use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
-use crate::log::{Expiry, Label, Log, PastProducers};
+use crate::log::{Expiry, History, Label, Log, PastProducers};
 use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
@@ -167,16 +167,18 @@ impl Store {
         self.record(id, Change::Truncate { to: to.min(first_dropped.max(log.start())) });
     }
 
-    /// Makes the log an empty one that starts at `start` and has no stamp. `epoch` is that of the record before
-    /// `start`. Without it, nothing would show whose offsets the log has once a partition has lost records.
-    pub fn restart_at(
-        &mut self,
-        id: PartitionId,
-        start: Offset,
-        epoch: Option<LeaderEpoch>,
-        past: PastProducers,
-    ) {
-        self.record(id, Change::Restart { start, epoch, past: Box::new(past) });
+    /// Makes the log an empty one that starts at `start`, and has no stamp and no history.
+    pub fn restart_at(&mut self, id: PartitionId, start: Offset, past: PastProducers) {
+        self.record(id, Change::Restart { start, epoch: None, past: Box::new(past) });
+    }
+
+    /// The log's next batches will be of this history. If it has none, it takes the earlier part too.
+    pub fn expect(&mut self, id: PartitionId, history: History) {
+        self.record(id, Change::Expect(history));
+    }
+
+    pub fn clear_stamp(&mut self, id: PartitionId) {
+        self.record(id, Change::Stamp(None));
     }
 
     pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {
@@ -200,7 +202,7 @@ impl Store {
 
     /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be mended.
     pub fn discard_damage(&mut self, id: PartitionId) {
-        self.record(id, Change::Stamp(None));
+        self.clear_stamp(id);
         let first = self.logs[&id].damage().next();
         if let Some(damage) = first {
             self.record(id, Change::Truncate { to: damage.start });
@@ -376,6 +378,7 @@ impl Store {
             | Change::Commit(_)
             | Change::Purged(_)
             | Change::Promise(_)
+            | Change::Expect(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

@@ -54,13 +54,13 @@ fn only_a_producer_that_may_have_been_forgotten_can_start_anywhere() {
     leader.append(Some(sequence(7, 0, 0)));
     leader.store.raise_start(P, 1);
     let mut follower = Rig::new(keep_all());
-    follower.store.restart_at(P, 1, None, leader.log().producers_before(leader.log().start()));
+    follower.store.restart_at(P, 1, leader.log().producers_before(leader.log().start()));
     leader.wait(23 * 3600);
     for log in [leader.log(), follower.log()] {
         assert_eq!(log.check_sequence(sequence(7, 0, 9)), OutOfOrder);
     }
     leader.wait(3 * 3600);
-    follower.store.restart_at(P, 1, None, leader.log().producers_before(leader.log().start()));
+    follower.store.restart_at(P, 1, leader.log().producers_before(leader.log().start()));
     for log in [leader.log(), follower.log()] {
         let checks = [7, 8, 1 << 32].map(|producer| log.check_sequence(sequence(producer, 0, 9)));
         assert_eq!(checks, [Next, OutOfOrder, OutOfOrder]);
@@ -83,7 +83,7 @@ fn an_epoch_ends_where_its_records_do_even_after_they_are_deleted() {
 #[test]
 fn an_empty_log_may_start_inside_its_first_batch() {
     let mut rig = Rig::new(keep_all());
-    rig.store.restart_at(P, 12, None, PastProducers::default());
+    rig.store.restart_at(P, 12, PastProducers::default());
     let mut batches = vec![NewBatch::wrap(b"five", 5, 0, None).place(10, LeaderEpoch(0))];
     rig.store.append(rig.now, P, batches[0].clone());
     batches.extend(rig.fill(40));

@@ -82,7 +82,7 @@ fn only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_bee
     leader.wait(5);
     let mut rebuilt = rig(1, keep_all());
     leader.store.raise_start(P, 1000);
-    rebuilt.store.restart_at(P, 1000, None, leader.log().producers_before(leader.log().start()));
+    rebuilt.store.restart_at(P, 1000, leader.log().producers_before(leader.log().start()));
     rebuilt.settle();
     for rig in [&leader, &leader.after_power_cut(0), &rebuilt, &rebuilt.after_power_cut(0)] {
         assert!(rig.store.producer_usage().bytes <= BUDGET);

@@ -102,7 +102,7 @@ impl Script {
                 self.deleted.insert((id, log.start), deleted);
             }
             6 if rng.random() => {
-                store.restart_at(id, somewhere + 5, None, PastProducers::default());
+                store.restart_at(id, somewhere + 5, PastProducers::default());
                 self.deleted.remove(&(id, somewhere + 5));
                 log = NaiveLog { start: somewhere + 5, end: somewhere + 5, ..NaiveLog::default() };
             }

@@ -1,0 +1,60 @@
+//! What a follower shows of its batches, so that its leader can tell whether it has the same.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
+use shoal_storage::Lookup;
+
+use crate::context::Context;
+
+const SHOWN_AT_ONCE: Threshold<usize> = threshold!("replication: batches that are compared at once", 1024, 2);
+
+/// Of the batches that lie in `from..until`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fingerprints {
+    pub from: Offset,
+    pub until: Offset,
+    /// In order. One that compaction has thinned is left out, since each copy does that in its own time. `None` if these
+    /// offsets are damaged.
+    pub batches: Option<Vec<Fingerprint>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub base: Offset,
+    pub end: Offset,
+    epoch: LeaderEpoch,
+    checksum: u32,
+}
+
+impl Fingerprint {
+    fn of(batch: &Batch) -> Option<Self> {
+        let header = batch.header();
+        let (base, end) = (header.base_offset(), header.end_offset());
+        let is_whole = Offset::from(header.record_count()) == end - base;
+        is_whole.then(|| Self { base, end, epoch: header.leader_epoch(), checksum: header.checksum() })
+    }
+}
+
+impl Fingerprints {
+    /// `None` while they load.
+    pub fn read(cx: &mut Context, id: PartitionId, from: Offset) -> Option<Self> {
+        /// So much that a batch's own size hardly counts.
+        const EACH: usize = 1 << 30;
+        let (first, end) = (from.max(cx.log(id).start()), cx.log(id).end());
+        match cx.store.read_with_overhead(id, first, end, (SHOWN_AT_ONCE.get() + 1) * EACH, EACH) {
+            Lookup::Loading => None,
+            Lookup::Damaged => {
+                let until = cx.log(id).damage().map(|it| it.end).find(|&it| it > first).unwrap_or(end);
+                Some(Self { from, until, batches: None })
+            }
+            Lookup::Found(batches) => {
+                let until = batches.last().map_or(end, |last| last.header().end_offset());
+                Some(Self {
+                    from,
+                    until,
+                    batches: Some(batches.iter().filter_map(Fingerprint::of).collect()),
+                })
+            }
+        }
+    }
+}

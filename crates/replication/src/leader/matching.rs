@@ -1,0 +1,186 @@
+//! Finds out whether a follower's log is a prefix of ours, and if not, which of the two is wrong.
+//!
+//! One run wrote all records of a [reign](shoal_storage::Reign), so two logs agree up to any offset at which they have the
+//! same. That fails only if its machine was reverted to a snapshot with its memory, and wrote the same offsets again. The
+//! second record cannot be committed while an in-sync copy has the first. So the batches above the lower of the two high
+//! watermarks are compared one by one. `crates/model` shows that each rule here is needed.
+
+use shoal_base::{BrokerId, Offset, PartitionId, mark};
+use shoal_metadata::Standing;
+use shoal_storage::Log;
+
+use super::Leader;
+use crate::context::{AfterSync, Context};
+use crate::fingerprints::{Fingerprint, Fingerprints};
+use crate::message::{FromLeader, Message, Position, Session};
+
+/// A comparison of batches that is under way. The session carries none meanwhile.
+pub struct Matching {
+    session: Session,
+    theirs: Position,
+    /// Where it began, and how far the logs have been alike since.
+    from: Offset,
+    alike_until: Offset,
+    /// `None` while the follower has yet to answer.
+    shown: Option<Fingerprints>,
+}
+
+enum Finding {
+    Alike,
+    DifferFrom(Offset),
+    NotShown,
+    Loading,
+}
+
+impl Matching {
+    fn go_on(&mut self, cx: &mut Context, id: PartitionId, counts: bool) -> Finding {
+        loop {
+            let (log, theirs) = (cx.log(id), self.theirs);
+            let (start, committed) = (log.start().max(theirs.start), log.committed().min(theirs.committed));
+            let next = self.alike_until.max(start);
+            self.alike_until = next;
+            if next >= theirs.end.min(log.end()) {
+                return Finding::Alike;
+            }
+            let Some(shown) = self.shown.as_ref().filter(|it| (it.from..it.until).contains(&next)) else {
+                return Finding::NotShown;
+            };
+            let Some(ours) = Fingerprints::read(cx, id, next) else { return Finding::Loading };
+            let until = ours.until.min(shown.until);
+            let differs = |its: &&Fingerprint| {
+                let Some(ours) = &ours.batches else { return false };
+                let overlapping = ours.get(ours.partition_point(|it| it.end <= its.base));
+                // What we have compacted is committed, so a follower that counts has confirmed it.
+                let is_unproven = !counts && its.base >= theirs.committed;
+                overlapping.filter(|it| it.base < its.end).map_or(is_unproven, |it| it != *its)
+            };
+            let mut compared = shown.batches.iter().flatten().filter(|it| next < it.end && it.base < until);
+            match compared.find(differs) {
+                // Each was committed without the other, and they may have parted anywhere before.
+                Some(first) if first.base < committed && start < self.from => {
+                    (self.from, self.alike_until) = (0, 0)
+                }
+                Some(first) => return Finding::DifferFrom(first.base),
+                None => self.alike_until = until,
+            }
+        }
+    }
+}
+
+impl Position {
+    pub(super) fn has_parted_from(&self, log: &Log) -> bool {
+        self.last.is_some_and(|last| !log.has_reign(last, self.end))
+    }
+
+    /// Whether it holds committed records that this log is known never to have had.
+    pub(super) fn has_commit_beyond(&self, log: &Log) -> bool {
+        self.start < self.committed
+            && self.last_committed.is_some_and(|reign| !log.has_reign(reign, self.committed))
+            && (self.committed > log.end() || log.reign_at(self.committed - 1).is_some())
+    }
+}
+
+impl Leader {
+    /// For a follower whose last reign we have as far as it does.
+    pub(super) fn begin_matching(
+        &mut self,
+        cx: &mut Context,
+        with: BrokerId,
+        session: Session,
+        theirs: Position,
+    ) {
+        let committed = cx.log(self.id).committed().min(theirs.committed);
+        if let Some(follower) = self.follower(with) {
+            // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
+            let from = committed.saturating_sub(Offset::from(!follower.counts()));
+            follower.matching =
+                Some(Box::new(Matching { session, theirs, from, alike_until: from, shown: None }));
+        }
+    }
+
+    /// Batches that must be read from our disk wait in the link's backlog.
+    pub(super) fn handle_shown(
+        &mut self,
+        cx: &mut Context,
+        by: BrokerId,
+        session: Session,
+        shown: Fingerprints,
+    ) {
+        let id = self.id;
+        let matching = self.follower(by).and_then(|follower| follower.matching.as_mut());
+        let Some(matching) = matching.filter(|it| it.session == session) else { return };
+        matching.shown = Some(shown);
+        let is_at_hand =
+            matching.alike_until >= matching.theirs.end || cx.log(id).is_in_memory(matching.alike_until);
+        if !is_at_hand || !self.go_on_matching(cx, by) {
+            mark!("replication: a leader reads from its disk to compare batches");
+            cx.links.peer(by).into_iter().for_each(|peer| peer.fall_behind(id));
+        }
+    }
+
+    /// Returns `false` while our own batches load.
+    pub(super) fn go_on_matching(&mut self, cx: &mut Context, with: BrokerId) -> bool {
+        let id = self.id;
+        let Some(follower) = self.follower(with) else { return true };
+        let Some(mut matching) = follower.matching.take_if(|it| it.shown.is_some()) else { return true };
+        let (session, theirs) = (matching.session, matching.theirs);
+        match matching.go_on(cx, id, follower.counts()) {
+            Finding::Alike => self.begin_session(cx, with, session, theirs),
+            Finding::DifferFrom(offset) => {
+                mark!("replication: a follower's batch is not found at the leader");
+                self.part_with(cx, with, session, theirs, Some(offset));
+            }
+            Finding::NotShown => {
+                mark!("replication: a follower is asked to show more of its batches");
+                cx.links.send(with, &Message::ToFollower(session, FromLeader::Show(matching.alike_until)));
+                matching.shown = None;
+                follower.matching = Some(matching);
+            }
+            Finding::Loading => {
+                follower.matching = Some(matching);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The follower's log is no prefix of ours: by its reigns, or else by the batch at `differs_from`.
+    pub(super) fn part_with(
+        &mut self,
+        cx: &mut Context,
+        follower: BrokerId,
+        session: Session,
+        theirs: Position,
+        differs_from: Option<Offset>,
+    ) {
+        if self.must_yield(cx, follower, theirs, differs_from) {
+            mark!("replication: a leader yields to a follower whose records it lacks");
+            // Our next run is a suspect, and must not outrank that follower.
+            cx.store.clear_stamp(self.id);
+            cx.after_sync(AfterSync::Reverted);
+            cx.is_reverted = true;
+        } else {
+            let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
+            history.end = differs_from.unwrap_or(history.end);
+            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+        }
+    }
+
+    /// Whether a follower that could lead in our place has records that we must once have had. Only a machine that was put
+    /// back with its memory, or a copy of what that wrote, goes on leading without them.
+    fn must_yield(&self, cx: &Context, to: BrokerId, theirs: Position, differs_from: Option<Offset>) -> bool {
+        let could_lead = self.followers.iter().filter(|it| it.broker == to).any(|it| match it.standing {
+            Standing::Trusted => true,
+            Standing::Suspect => theirs.stamp.is_some() && !theirs.is_damaged,
+            Standing::Behind => false,
+        });
+        let (log, their_epoch) = (cx.log(self.id), theirs.last_committed.map(|it| it.epoch));
+        let is_lacking =
+            theirs.has_commit_beyond(log) || differs_from.is_some_and(|it| it < theirs.committed);
+        let is_later = (their_epoch, theirs.committed) > (log.epoch_at(log.committed() - 1), log.committed());
+        let parted_from =
+            cx.image.lineage(self.id).and_then(|it| it.doubted_from(theirs.stamp.max(their_epoch)));
+        let was_given_up = parted_from.is_some_and(|from| from < theirs.committed);
+        could_lead && (theirs.stamp == Some(self.epoch) || is_lacking && is_later && !was_given_up)
+    }
+}
