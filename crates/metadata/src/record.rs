@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -77,6 +77,10 @@ pub enum Record {
     DateRenewed(i64),
     /// No election waits for this broker, which is down or demoted. That lapses as soon as it is neither.
     BrokerGone(BrokerId),
+    /// Brokers may store and send what this version has, and those that do not support it are refused.
+    VersionRaised(Version),
+    /// What the broker's present run supports.
+    VersionsReported(BrokerId, Versions),
     /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
     EpochsUsedBefore(LeaderEpoch),
     /// The topic's first leader epoch, if that is not zero.

@@ -168,10 +168,11 @@ impl State {
         let held = self.in_sync().map(|it| self.brokers[it].log.end()).min().unwrap_or(0);
         let ours = &mut self.brokers[leader];
         ours.committed = ours.committed.max(held);
-        self.served = ours.log.prefix(ours.committed);
+        self.harm.is_overwritten |=
+            !ours.log.starts_with(&self.served) || !ours.log.starts_with(&self.acknowledged);
+        self.served = ours.log.prefix(ours.committed.max(self.served.end()));
         let known =
             self.served.prefix(self.in_sync().map(|it| self.brokers[it].committed).min().unwrap_or(0));
-        self.harm.is_overwritten |= !self.brokers[leader].log.starts_with(&self.acknowledged);
         if known.end() > self.acknowledged.end() {
             self.acknowledged = known;
         }
