@@ -147,7 +147,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: ce0594f6
+        kind 17: f2d7e208
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -168,7 +168,9 @@ fn records_and_images_keep_their_bytes() {
         kind 35: 5b364cbe
         kind 36: f38d8826
         kind 37: da01c450
-        image: 712a3d09
+        kind 38: 80ff3fb6
+        kind 39: 1937499a
+        image: d843ed7c
     "#]]
     .assert_eq(&checksums);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Now, Offset, PartitionId, Sender, mark};
-use shoal_metadata::{Image, Lineage, Request};
+use shoal_metadata::{Image, Request};
 use shoal_storage::{Certainty, History, Reign};
 
 use crate::Replicas;
@@ -41,19 +41,15 @@ pub struct LeadersWord {
 }
 
 impl Replicas {
-    /// Removes such a log, if it may go yet. That the metadata says nothing of it is not enough: it must say that the
-    /// topic was deleted, that our replica was removed, or that a take-over may have forgotten it.
+    /// Removes such a log if its topic was deleted, or once it is set aside if the metadata has forgotten its partition. Any
+    /// other waits to be compared.
     pub(crate) fn try_to_remove(&mut self, id: PartitionId) -> bool {
         let cx = &mut self.cx;
         let (image, log) = (&cx.image, cx.log(id));
         let is_foreign = is_of_another_topic(image, id, log);
-        let was_removed = |lineage: &Lineage| {
-            lineage.has_removed(cx.me.id, log.agreed_epoch())
-                || lineage.has_take_over_after(log.agreed_epoch())
-        };
         let may_remove = if log.label().is_some_and(|label| image.has_deleted(id.topic, label.uuid)) {
             true
-        } else if !is_foreign && image.lineage(id).is_some_and(was_removed) {
+        } else if !is_foreign && image.partition(id).is_some() {
             self.removed_at.entry(id).or_insert(cx.now.at);
             false
         } else {

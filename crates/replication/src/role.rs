@@ -100,7 +100,7 @@ impl Replicas {
         // Every partition that we have a role in is in the store.
         if delta.everything
             || !delta.topics.is_empty()
-            || delta.brokers.iter().any(|id| self.partners.contains(id))
+            || delta.brokers.iter().any(|id| *id == me || self.partners.contains(id))
         {
             touched.extend(self.cx.store.partitions());
         }

@@ -399,6 +399,7 @@ impl Sim {
         self.restore(backup, Drive::BOTH);
         self.world().machine(backup.broker).device(Drive::Metadata).disk.leave_memo(&backup.memo);
         self.world().machine_mut(backup.broker).reverts_to = Some(run);
+        self.world().checks.has_reverted = true;
         self.start(backup.broker);
     }
 

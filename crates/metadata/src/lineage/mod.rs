@@ -156,13 +156,6 @@ impl Lineage {
         }
     }
 
-    /// Whether the broker's replica was removed after `epoch`, or may have been before all removals on record.
-    pub fn has_removed(&self, broker: BrokerId, epoch: Option<LeaderEpoch>) -> bool {
-        let is_later = |removal: &Removal| Some(removal.epoch) > epoch;
-        self.removals.iter().any(|removal| removal.broker == broker && is_later(removal))
-            || (self.removals.len() == REMOVALS_KEPT && self.removals.iter().all(is_later))
-    }
-
     /// The brokers that may still hold the log of a replica that was removed, each with the first epoch without it.
     /// Some may have been given a replica again.
     pub fn leftovers(&self) -> impl Iterator<Item = (BrokerId, LeaderEpoch)> {

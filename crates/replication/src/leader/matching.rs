@@ -92,9 +92,24 @@ impl Leader {
         let committed = cx.log(self.id).committed().min(theirs.committed);
         if let Some(follower) = self.follower(with) {
             // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
-            let from = committed.saturating_sub(Offset::from(!follower.counts()));
+            let from = committed.saturating_sub(Offset::from(!follower.counts() && can_both_read(cx, with)));
             follower.matching =
                 Some(Box::new(Matching { session, theirs, from, alike_until: from, shown: None }));
+        }
+    }
+
+    /// Begins again without the committed batch, if a broker has been demoted since. Writes may need that follower.
+    pub(super) fn review_matching(&mut self, cx: &mut Context) {
+        for at in 0..self.followers.len() {
+            let (with, matching) = (self.followers[at].broker, &mut self.followers[at].matching);
+            let committed = cx.log(self.id).committed();
+            let is_in_vain = |it: &mut Box<Matching>| {
+                it.alike_until < committed.min(it.theirs.committed) && !can_both_read(cx, with)
+            };
+            if let Some(begun) = matching.take_if(is_in_vain) {
+                self.begin_matching(cx, with, begun.session, begun.theirs);
+                self.handle_shown(cx, with, begun.session, Fingerprints::default());
+            }
         }
     }
 
@@ -183,4 +198,9 @@ impl Leader {
         let was_given_up = parted_from.is_some_and(|from| from < theirs.committed);
         could_lead && (theirs.stamp == Some(self.epoch) || is_lacking && is_later && !was_given_up)
     }
+}
+
+/// A broker that is demoted for its reads may still store writes.
+fn can_both_read(cx: &Context, follower: BrokerId) -> bool {
+    !cx.is_demoted(follower) && !cx.is_demoted(cx.me.id)
 }

@@ -158,6 +158,7 @@ impl Leader {
             self.followers.push(follower);
         }
         self.stuck = false;
+        self.review_matching(cx);
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }

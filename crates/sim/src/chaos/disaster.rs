@@ -78,6 +78,18 @@ async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool)
     sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
 }
 
+impl Sim {
+    pub(super) async fn force_leaders_and_settle(&self) {
+        self.sleep(secs(6)).await;
+        while self.force_leaders().await {
+            self.sleep(secs(1)).await;
+        }
+        self.settle().await;
+        // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
+        self.sleep(secs(8)).await;
+    }
+}
+
 impl Disaster<'_> {
     fn strands_a_copy(&self) -> bool {
         matches!(self.kind, Kind::StrandedCopy { .. })
@@ -112,13 +124,7 @@ impl Disaster<'_> {
             survivors.look_at(sim, disk.broker);
         }
         sim.heal();
-        sim.sleep(secs(6)).await;
-        while sim.force_leaders().await {
-            sim.sleep(secs(1)).await;
-        }
-        sim.settle().await;
-        // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
-        sim.sleep(secs(8)).await;
+        sim.force_leaders_and_settle().await;
 
         let knows_what_is_blank =
             matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata | Kind::StrandedCopy { are_blank: true });

@@ -17,6 +17,7 @@ mod nemesis;
 mod outage;
 mod rebalances;
 mod rot;
+mod second_lives;
 mod settings;
 mod take_over;
 
@@ -133,6 +134,8 @@ async fn storm(sim: Sim) {
         bad_start::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.1)) {
         disaster::strand_a_copy(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.4)) {
+        second_lives::strike(&sim).await;
     }
 }
 

@@ -84,12 +84,7 @@ async fn unfold(sim: &Sim) {
         sim.expect(TIME_TO_MEND, "a lost voter follows the one that took over", has_joined).await;
     }
     if are_gone {
-        sim.sleep(secs(6)).await;
-        while sim.force_leaders().await {
-            sim.sleep(secs(1)).await;
-        }
-        sim.settle().await;
-        sim.sleep(secs(8)).await;
+        sim.force_leaders_and_settle().await;
         survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false }).await;
         sim.expect_addresses_in_place().await;
         return keeps_its_promises_again(sim).await;

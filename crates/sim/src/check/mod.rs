@@ -60,6 +60,8 @@ pub(crate) struct Checks {
     pub forgetful: Option<BrokerId>,
     /// Every broker that ever has.
     pub ever_forgetful: BTreeSet<BrokerId>,
+    /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
+    pub has_reverted: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The partitions for which a storm's operator has asked to force a leader.
@@ -80,6 +82,7 @@ impl Checks {
             admissions: Admissions::new(brokers),
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
+            has_reverted: false,
             may_have_lost: false,
             forced: BTreeSet::new(),
         }

@@ -12,7 +12,8 @@ use crate::world::World;
 impl World {
     pub fn check_trusted_replicas(&self) {
         let (image, ledger) = (&self.checks.order.newest, &self.checks.ledger);
-        for broker in self.brokers() {
+        // A reverted run is trusted until somebody notices.
+        for broker in self.brokers().filter(|&it| self.machine(it).reverts_to.is_none()) {
             let Some(process) = self.process(broker).filter(|it| image.is_current(broker, it.incarnation))
             else {
                 continue;

@@ -34,7 +34,8 @@ impl World {
         for broker in trusted.map(|replica| replica.broker) {
             let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
             let device = self.machine(broker).device(Drive::Logs);
-            if !is_current || device.rotten || device.failing || device.full {
+            let is_reverted = self.machine(broker).reverts_to.is_some();
+            if !is_current || is_reverted || device.rotten || device.failing || device.full {
                 continue;
             }
             let disk = device.disk.copy();

@@ -40,7 +40,7 @@ pub struct Machine {
     pub take_over: Option<u64>,
     /// Another machine's broker, whose `--id` this one is given by mistake.
     pub twin_of: Option<BrokerId>,
-    /// The run that its next start goes on with, as if from a snapshot of its memory.
+    /// The run that goes on as if from a snapshot of its memory, until it ends.
     pub reverts_to: Option<Incarnation>,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
@@ -207,6 +207,7 @@ impl World {
     /// The kernel closes its sockets, if the machine still has power, and keeps its unsynced writes.
     pub fn kill(&mut self, broker: BrokerId) {
         let Some(process) = self.machine_mut(broker).process.take() else { return };
+        self.machine_mut(broker).reverts_to = None;
         self.interrupt_jobs(broker);
         let powered = self.machine(broker).powered;
         for socket in self.streams.sockets_of(broker).map(|(socket, _)| socket).collect::<Vec<_>>() {
@@ -243,7 +244,7 @@ impl World {
         // One that never heard of its drain cannot tell it from a lost registration.
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
-            || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
+            || says("put back to a snapshot") && self.checks.has_reverted
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

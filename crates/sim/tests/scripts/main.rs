@@ -17,6 +17,7 @@ mod floating;
 mod floods;
 mod full_disks;
 mod going_on;
+mod histories;
 mod load;
 mod lost_leaders;
 mod moves;

@@ -586,7 +586,7 @@ async fn delete_past(sim: &Sim, partition: &TopicPartition, producer: &mut shoal
     }
 }
 
-async fn take_over(sim: &Sim, heir: BrokerId, lost: &[BrokerId]) {
+pub async fn take_over(sim: &Sim, heir: BrokerId, lost: &[BrokerId]) {
     lost.iter().for_each(|&broker| sim.cut_power(broker));
     sim.sleep(secs(5)).await;
     sim.restart_with_take_over(heir);
