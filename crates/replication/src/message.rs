@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Cutoffs, History, PastProducers, Patch, Reign};
+use shoal_storage::{Age, Cutoffs, PastProducers, Patch};
+use shoal_storage::{Ages, Cutoffs, History, PastProducers, Patch, Reign};
 
 use crate::fingerprints::Fingerprints;
 
@@ -142,6 +143,8 @@ pub enum FromLeader {
     /// This much of the log is to go. It is also said in a session that carries no batches.
     Delete(Cutoffs),
     Compact(Compaction),
+    /// How long I have stored what you hold, or what follows.
+    Ages(Vec<Age>),
     /// Before I can say whether your log is a prefix of mine, show me its batches from here on.
     Show(Offset),
 }

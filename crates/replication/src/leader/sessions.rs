@@ -101,6 +101,7 @@ impl Leader {
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
+        self.tell_ages(cx, with, session, theirs.end);
         self.tell_high_watermark(cx);
     }
 
@@ -125,6 +126,15 @@ impl Leader {
         if sent < log_end {
             follower.durability.records.owe(log_end, cx.now.at);
             peer.fall_behind(session.partition);
+        }
+    }
+
+    /// A follower that is trusted has been running all the while, and knows them.
+    fn tell_ages(&mut self, cx: &mut Context, to: BrokerId, session: Session, held: Offset) {
+        let log = cx.log(self.id);
+        if log.start() < held && self.follower(to).is_some_and(|it| it.standing != Standing::Trusted) {
+            let ages = log.ages_held(held, cx.store.timekeeper().time(cx.now));
+            cx.links.send(to, &Message::ToFollower(session, FromLeader::Ages(ages)));
         }
     }
 
@@ -179,6 +189,10 @@ impl Leader {
                 return Fed::Nothing;
             }
         };
+        if let Some(until) = batches.last().map(|last| last.header().end_offset()) {
+            let ages = cx.log(id).ages_to_copy(*sent, until, cx.store.timekeeper().time(cx.now));
+            cx.links.send(to, &Message::ToFollower(*session, FromLeader::Ages(ages)));
+        }
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
