@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, PastProducers, Patch};
-use shoal_storage::{Ages, Cutoffs, History, PastProducers, Patch, Reign};
+use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Reign};
 
 use crate::fingerprints::Fingerprints;
 

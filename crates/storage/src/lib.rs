@@ -40,7 +40,7 @@ pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
-pub use log::{Ages, Cutoffs, Expiry, History, Label, Log, Parting, PastProducers, Reign, SequenceCheck};
+pub use log::{Age, Cutoffs, Expiry, History, Label, Log, Parting, PastProducers, Reign, SequenceCheck};
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};
