@@ -143,17 +143,12 @@ impl DataPlane {
                 api.handle_echo(number, index, issued, replicas)
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
-            DataInput::Control(ToData::Inquiry(from, inquiry)) => {
-                let answer = replicas.handle_inquiry(now, inquiry);
-                self.outputs.extend(answer.map(|it| DataOutput::Control(FromData::Inquiry(from, it))));
-            }
+            DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
                 self.outputs
                     .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
                 let of_old_logs = replicas.review_leftovers(now);
-                let inquiries = replicas.inquiries().map(|(to, inquiry)| FromData::Inquiry(to, inquiry));
-                self.outputs.extend(inquiries.map(DataOutput::Control));
                 api.handle_troubles(troubles);
                 let modes = Modes {
                     paired_turns: replicas.paired_turns(),
@@ -204,6 +199,7 @@ impl DataPlane {
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
             replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
+            replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
             replication::Output::Complain(complaints) => DataOutput::Control(FromData::Complain(complaints)),
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {

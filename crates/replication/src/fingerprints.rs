@@ -1,5 +1,7 @@
 //! What a follower shows of its batches, so that its leader can tell whether it has the same.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
 use shoal_storage::Lookup;
@@ -36,6 +38,15 @@ impl Fingerprint {
 }
 
 impl Fingerprints {
+    /// The first that has any of these offsets.
+    pub fn first_in(&self, offsets: Range<Offset>) -> Option<Fingerprint> {
+        let batches = self.batches.as_ref()?;
+        batches
+            .get(batches.partition_point(|it| it.end <= offsets.start))
+            .copied()
+            .filter(|it| it.base < offsets.end)
+    }
+
     /// `None` while they load.
     pub fn read(cx: &mut Context, id: PartitionId, from: Offset) -> Option<Self> {
         /// So much that a batch's own size hardly counts.

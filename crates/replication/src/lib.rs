@@ -23,6 +23,7 @@ mod follower;
 mod frames;
 mod hearing;
 mod inbox;
+mod inquiry;
 mod isolation;
 mod leader;
 mod leftovers;
@@ -41,8 +42,8 @@ mod stride;
 mod usage;
 mod verification;
 
+pub use inquiry::Inquiry;
 pub use leader::{Arrival, Lease};
-pub use leftovers::Inquiry;
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;

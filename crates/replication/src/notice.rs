@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Complaint, Frame, Offset, PartitionId};
+use shoal_base::{BrokerId, Complaint, Frame, Offset, PartitionId, Sender};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
-use crate::LinkId;
+use crate::{Inquiry, LinkId};
 
 /// The caller's own name for something that it waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,4 +62,6 @@ pub enum Output {
     Complain(Vec<Complaint>),
     /// This machine was put back to a snapshot with its memory, and the run must end.
     Reverted,
+    /// For another broker's replicas.
+    Inquiry(Sender, Inquiry),
 }

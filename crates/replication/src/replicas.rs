@@ -15,6 +15,7 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
+use crate::inquiry::{Inquiries, Leftover};
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -32,7 +33,8 @@ pub struct Replicas {
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
-    pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
+    pub(crate) removed_at: BTreeMap<PartitionId, Leftover>,
+    pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
@@ -91,6 +93,7 @@ impl Replicas {
             damaged: BTreeMap::new(),
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
+            inquiries: Inquiries::default(),
             expected_leftovers: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
@@ -201,6 +204,7 @@ impl Replicas {
         }
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
+        self.inquiries.flush(outputs);
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
             self.cx.links.flush(outputs);
@@ -277,6 +281,7 @@ impl Replicas {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
                 storage::Notice::Loaded(id) => {
+                    self.go_on_inquiring(id);
                     if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {
                         follower.show(&mut self.cx);
                     }

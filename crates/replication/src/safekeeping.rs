@@ -29,6 +29,16 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     }
 }
 
+/// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the reigns do not show
+/// where the logs part.
+pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other_batch: bool) -> bool {
+    let is_unexplained = match is_loss(cx, id, parting) {
+        true => doubted_from(cx, id).is_none(),
+        false => has_other_batch,
+    };
+    may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0 } } else { parting })
+}
+
 /// Whether the leader lacks committed records. Where it does not know its own history, only the lineage can clear them.
 pub fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
     let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));

@@ -380,7 +380,13 @@ impl Sim {
     pub fn copy_disks(&self, broker: BrokerId) -> Backup {
         info!("* b{broker}'s disks are copied");
         let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
-        Backup { broker, disks, memo: self.world().machine(broker).device(Drive::Metadata).disk.memo() }
+        let image = self.world().process(broker).map(|it| it.data.replicas().image().clone());
+        Backup {
+            broker,
+            disks,
+            image,
+            memo: self.world().machine(broker).device(Drive::Metadata).disk.memo(),
+        }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -399,15 +405,19 @@ impl Sim {
         self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), *rotten);
     }
 
-    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
+    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory but its
+    /// data thread's metadata.
     pub fn revert(&self, backup: &Backup) {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
+        let image = backup.image.clone().expect("the broker ran");
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
         self.world().machine(backup.broker).device(Drive::Metadata).disk.leave_memo(&backup.memo);
-        self.world().machine_mut(backup.broker).reverts_to = Some(run);
+        self.world().machine_mut(backup.broker).reverts_to = Some((run, image.index));
         self.world().checks.has_reverted = true;
         self.start(backup.broker);
+        let word = shoal_node::ToData::Image(Box::new(image), shoal_metadata::Delta::everything());
+        self.world().tell_data(backup.broker, shoal_node::DataInput::Control(word));
     }
 
     /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.

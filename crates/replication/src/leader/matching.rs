@@ -48,11 +48,9 @@ impl Matching {
             let Some(ours) = Fingerprints::read(cx, id, next) else { return Finding::Loading };
             let until = ours.until.min(shown.until);
             let differs = |its: &&Fingerprint| {
-                let Some(ours) = &ours.batches else { return false };
-                let overlapping = ours.get(ours.partition_point(|it| it.end <= its.base));
                 // What we have compacted is committed, so a follower that counts has confirmed it.
-                let is_unproven = !counts && its.base >= theirs.committed;
-                overlapping.filter(|it| it.base < its.end).map_or(is_unproven, |it| it != *its)
+                let is_unproven = !counts && its.base >= theirs.committed && ours.batches.is_some();
+                ours.first_in(its.base..its.end).map_or(is_unproven, |it| it != **its)
             };
             let mut compared = shown.batches.iter().flatten().filter(|it| next < it.end && it.base < until);
             match compared.find(differs) {

@@ -19,7 +19,7 @@ pub async fn strike(sim: &Sim) {
     if sim.brokers().len() < 3 || !sim.is_sound() {
         return;
     }
-    if sim.roll(|dice| dice.chance(0.3)) {
+    if sim.roll(|dice| dice.chance(0.4)) {
         sim.within(4 * TIME_TO_MEND, "the cluster gets over a restore", restore(sim)).await;
     } else if let Some(victim) = Some(sim.any_broker()).filter(|&it| sim.may_forget(it)) {
         sim.within(4 * TIME_TO_MEND, "the cluster gets over a revert", revert(sim, victim)).await;
@@ -33,16 +33,12 @@ async fn create(sim: &Sim, replicas: &[BrokerId]) -> TopicPartition {
 
 async fn revert(sim: &Sim, victim: BrokerId) {
     let (dice, crowd) = (&mut sim.dice(), Rc::<Crowd>::default());
-    // The simulator makes the memory anew from the disks, which must not name this run without the topic.
-    sim.crash(victim);
-    sim.start(victim);
-    sim.settle().await;
     let others = dice.pick(&[1, 2, 2]);
     let holders = dice.several(others, sim.all_but(&[victim]));
     let mut replicas = holders.clone();
     replicas.insert(dice.pick(&[0, 0, 1]), victim);
     let partition = create(sim, &replicas).await;
-    let mut producer = sim.producer(&partition).await;
+    let (mut producer, mut latecomer) = (sim.producer(&partition).await, sim.producer(&partition).await);
     crowd.gather_at(sim, &partition, ms(20));
     producer.write().await;
     sim.sleep(dice.span(ms(1), ms(300))).await;
@@ -66,12 +62,8 @@ async fn revert(sim: &Sim, victim: BrokerId) {
     }
     sim.cut(&[victim], &holders);
     sim.revert(&snapshot);
-    let is_back = || sim.log_of(victim, &partition).is_some();
-    let write_again = async {
-        sim.expect(TIME_TO_MEND, "the reverted run goes on", is_back).await;
-        sim.scribble(&partition, dice.scale(1, 30) as usize).await;
-    };
-    sim.timeout(if survivors.is_some() { secs(1) } else { ms(15) }, write_again).await;
+    latecomer.request_timeout = dice.span(ms(2), ms(15));
+    _ = latecomer.try_write_at(victim).await;
     if let Some(survivors) = &mut survivors {
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
         let stand_in = dice.pick_any(sim.all_but(&replicas));

@@ -74,6 +74,8 @@ pub struct Backup {
     pub(crate) broker: BrokerId,
     /// By drive, each with whether it was rotten.
     pub(crate) disks: [(MemoryDisk, bool); 2],
+    /// The metadata by which its data thread went, if it ran.
+    pub(crate) image: Option<shoal_metadata::Image>,
     /// What the machine remembered of its metadata. Only a snapshot of its memory brings that back.
     pub(crate) memo: Vec<u8>,
 }

@@ -42,8 +42,8 @@ pub struct Machine {
     pub take_over: Option<u64>,
     /// Another machine's broker, whose `--id` this one is given by mistake.
     pub twin_of: Option<BrokerId>,
-    /// The run that goes on as if from a snapshot of its memory, until it ends.
-    pub reverts_to: Option<Incarnation>,
+    /// The run that goes on as if from a snapshot of its memory, until it ends, and the index that it had applied then.
+    pub reverts_to: Option<(Incarnation, u64)>,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -176,7 +176,7 @@ impl World {
     fn config(&mut self, id: BrokerId) -> Config {
         let registration = Registration {
             id: self.machine(id).twin_of.unwrap_or(id),
-            incarnation: self.machine(id).reverts_to.unwrap_or_else(|| Incarnation(self.dice.seed())),
+            incarnation: self.machine(id).reverts_to.map_or_else(|| Incarnation(self.dice.seed()), |it| it.0),
             rack: format!("rack{}", self.rack_of(id)),
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),

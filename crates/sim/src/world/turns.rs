@@ -85,7 +85,7 @@ impl World {
         }
     }
 
-    pub(super) fn tell_data(&mut self, broker: BrokerId, input: DataInput) {
+    pub fn tell_data(&mut self, broker: BrokerId, input: DataInput) {
         if let Some(process) = self.process_mut(broker) {
             process.data_inbox.push(input);
             self.nudge(broker, Plane::Data);
@@ -173,6 +173,8 @@ impl World {
                     let is_on_this_machine = self.addresses.is_on(self.now, broker, ip);
                     self.tell_control(broker, ControlInput::LookedForAddress { is_on_this_machine });
                 }
+                ControlOutput::Data(shoal_node::ToData::Image(image, _))
+                    if self.machine(broker).reverts_to.is_some_and(|(_, known)| image.index <= known) => {}
                 ControlOutput::Data(word) => self.tell_data(broker, DataInput::Control(word)),
                 ControlOutput::Exit(outcome) => exit = exit.or(Some(outcome)),
             }

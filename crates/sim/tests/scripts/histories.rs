@@ -1,18 +1,10 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Drive, Producer, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Drive, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
-
-/// The simulator makes a reverted run's memory anew from its disks, which must not name that run without the topic.
-async fn written_by_a_new_run(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
-    sim.crash(A);
-    sim.start(A);
-    sim.settle().await;
-    written(sim, "t", replicas).await
-}
 
 fn batch_at(sim: &Sim, broker: BrokerId, partition: &TopicPartition, offset: Offset) -> Vec<u8> {
     sim.batches_on_disk(broker, partition)[offset as usize].to_vec()
@@ -22,7 +14,7 @@ fn batch_at(sim: &Sim, broker: BrokerId, partition: &TopicPartition, offset: Off
 #[test]
 fn a_revert_that_is_noticed_leaves_no_other_record_behind() {
     apart(async move |sim| {
-        let (partition, mut producer) = written_by_a_new_run(sim, &[A, B, C]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let mut other = sim.producer(&partition).await;
         let snapshot = sim.copy_disks(A);
         let last = producer.write().await;
@@ -45,7 +37,7 @@ fn a_revert_that_is_noticed_leaves_no_other_record_behind() {
 /// No voter hears of offset 1 or remembers a pong. A is then reverted, and writes another record there while it cannot
 /// reach the other copies. Returns the batch that was acknowledged.
 async fn write_one_offset_twice(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Vec<u8>) {
-    let (partition, mut producer) = written_by_a_new_run(sim, replicas).await;
+    let (partition, mut producer) = written(sim, "t", replicas).await;
     let (voters, snapshot) = (sim.voters(), sim.copy_disks(A));
     voters.iter().for_each(|&voter| sim.crash(voter));
     assert_eq!(producer.write().await, 1);
