@@ -156,8 +156,16 @@ impl Replicas {
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
-        for &floor in topic.floors_of(id.index) {
-            delete_before(cx, id, reach_of(floor, cx.log(id), image.lineage(id)));
+        // A floor names no writer, so a log that is out of sync must first be found to be of this history.
+        let has_begun = matches!(self.roles.get(&id), Some(Role::Follower(it)) if it.has_begun());
+        if has_begun || partition.in_sync().any(|it| it == cx.me.id) {
+            for &floor in topic.floors_of(id.index) {
+                let reach = reach_of(floor, cx.log(id), image.lineage(id));
+                match partition.leader == Some(cx.me.id) {
+                    true => cx.store.raise_start(id, reach),
+                    false => delete_before(cx, id, reach),
+                }
+            }
         }
         if cx.log(id).is_damaged() {
             self.damaged.entry(id).or_default();
