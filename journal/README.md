@@ -10,6 +10,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [language](language.md): Rust, narrowly over Go.
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
+- [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
 
 ## The path of a write
 
@@ -59,6 +60,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## A cluster that runs itself
 
 - [founding](founding.md): why founding a cluster is a command.
+- [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
@@ -74,7 +76,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
-- [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas cause no time-out.
+- [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
 - [parse-pool](parse-pool.md): a request that needs more than a moment to parse leaves the data thread.
 

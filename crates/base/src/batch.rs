@@ -85,6 +85,7 @@ impl<'a> BatchHeader<'a> {
         LeaderEpoch(self.i32(LEADER_EPOCH))
     }
 
+    /// Of all but the batch's place in a log.
     pub fn checksum(self) -> u32 {
         u32::from_be_bytes(self.field(CHECKSUM))
     }

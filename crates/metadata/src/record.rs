@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId, Version, Versions};
+use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -81,6 +81,10 @@ pub enum Record {
     VersionRaised(Version),
     /// What the broker's present run supports.
     VersionsReported(BrokerId, Versions),
+    /// The topic got fewer copies than the default, only for want of brokers.
+    TopicBeganNarrow(TopicId),
+    /// The broker was drained and removed while it had this disk. `None` once it is back with it.
+    DiskDrained(BrokerId, Option<DiskId>),
     /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
     EpochsUsedBefore(LeaderEpoch),
     /// The topic's first leader epoch, if that is not zero.

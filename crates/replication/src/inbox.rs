@@ -189,7 +189,12 @@ impl Replicas {
         }
     }
 
-    fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
+    pub(crate) fn refuse_if_ended(
+        &mut self,
+        from: BrokerId,
+        partition: PartitionId,
+        theirs: LeaderEpoch,
+    ) -> bool {
         let image = &self.cx.image;
         if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
             self.cx.links.send(from, &Message::TopicDeleted { partition, index: image.index });

@@ -97,6 +97,7 @@ pub struct ControlPlane {
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
     complain_at: Option<Moment>,
+    next_word_of_copies: Moment,
     polled_at: Moment,
     /// Until then, what it believes of the controller may be from before a long pause.
     doubtful_until: Option<Moment>,
@@ -132,6 +133,7 @@ impl ControlPlane {
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
             complain_at: None,
+            next_word_of_copies: now.at,
             polled_at: now.at,
             doubtful_until: None,
             stirred: false,
