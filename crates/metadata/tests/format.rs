@@ -171,9 +171,8 @@ fn records_and_images_keep_their_bytes() {
         kind 37: da01c450
         kind 38: 061eb515
         kind 39: 48bac528
-        image: 712a3d09
-        kind 38: 80ff3fb6
-        kind 39: 1937499a
+        kind 40: 7424ad3c
+        kind 41: f0d78148
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);
