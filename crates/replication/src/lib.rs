@@ -21,7 +21,6 @@ mod expiry;
 mod fingerprints;
 mod follower;
 mod frames;
-mod hearing;
 mod inbox;
 mod inquiry;
 mod isolation;

@@ -51,7 +51,13 @@ impl Sim {
     /// What a reboot does to a broker that is down, but for the silence: its next run finds no memo.
     pub fn clear_memory(&self, broker: BrokerId) {
         info!("* b{broker}'s machine forgets its memos");
-        self.world().machine(broker).device(Drive::Metadata).disk.discard_memo();
+        self.world().machine(broker).discard_memos();
+    }
+
+    /// Until this, every start finds the memo of its logs gone, so that a mere crash makes its replicas suspects.
+    pub fn keep_memos_of_logs(&self) {
+        info!("* the machines keep the memos of their logs");
+        self.world().machines.iter_mut().for_each(|machine| machine.keeps_memo_of_logs = true);
     }
 
     /// SIGSTOP. Its kernel goes on answering.
@@ -380,13 +386,9 @@ impl Sim {
     pub fn copy_disks(&self, broker: BrokerId) -> Backup {
         info!("* b{broker}'s disks are copied");
         let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
+        let memos = self.world().machine(broker).devices.each_ref().map(|it| it.disk.memo());
         let image = self.world().process(broker).map(|it| it.data.replicas().image().clone());
-        Backup {
-            broker,
-            disks,
-            image,
-            memo: self.world().machine(broker).device(Drive::Metadata).disk.memo(),
-        }
+        Backup { broker, disks, image, memos }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -419,7 +421,9 @@ impl Sim {
         let image = backup.image.clone().expect("the broker ran");
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
-        self.world().machine(backup.broker).device(Drive::Metadata).disk.leave_memo(&backup.memo);
+        for (device, memo) in self.world().machine(backup.broker).devices.iter().zip(&backup.memos) {
+            device.disk.leave_memo(memo);
+        }
         self.world().machine_mut(backup.broker).reverts_to = Some((run, image.index));
         self.world().checks.has_reverted = true;
         self.start(backup.broker);

@@ -134,7 +134,8 @@ impl Chaos {
                 promised: 0,
                 committed: 0,
                 end,
-                has_waited_half: false,
+                committed_within: None,
+                was_trusted: false,
             }
         });
         self.world.queue(broker, Request::ReportLogs(reports.collect()));

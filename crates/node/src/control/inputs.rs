@@ -73,6 +73,7 @@ impl ControlPlane {
             ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
                 self.errands.add(now.at, token, admin, warrant)
             }
+            ControlInput::Data(FromData::Excuse(absences)) => self.quorum.excuse(now, &absences),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Reverted) => self.outputs.push(super::exit_of_a_reverted_run()),
             ControlInput::Data(FromData::Inquiry(to, inquiry)) => {
@@ -93,7 +94,7 @@ impl ControlPlane {
                 }
             }
             ControlInput::Data(FromData::Complain(complaints)) => self.membership.complain(now, complaints),
-            ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
+            ControlInput::Data(FromData::Recovered { disk, heir_of }) => self.life.handle_disk(disk, heir_of),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.excuse_last_turn(now.at);
                 if let Some(time) = load.kept_busy {

@@ -26,6 +26,8 @@ pub struct Circumstances<'a> {
     pub disk_full: bool,
     /// We are a voter, and if we exit now the others will not be able to take us back.
     pub awaits_anchors: bool,
+    /// We are a voter whose metadata may have gone back, and the in-sync sets on record with it.
+    pub is_vote_in_doubt: bool,
     /// It matters only to a broker that has a floating address.
     pub address: OwnAddress,
 }
@@ -37,6 +39,8 @@ pub enum Step {
 
 pub struct Life {
     me: Registration,
+    /// The earlier runs of which the disk of logs has lost nothing.
+    heir_of: Vec<Incarnation>,
     versions: Versions,
     frames_told: Option<u64>,
     registered: bool,
@@ -62,6 +66,7 @@ impl Life {
     pub fn new(me: Registration, versions: Versions) -> Self {
         Self {
             me,
+            heir_of: Vec::new(),
             versions,
             frames_told: None,
             registered: false,
@@ -98,7 +103,8 @@ impl Life {
     }
 
     /// This comes before the first checkup, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: LogDisk) {
+    pub fn handle_disk(&mut self, disk: LogDisk, heir_of: Vec<Incarnation>) {
+        self.heir_of = heir_of;
         (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
 
@@ -201,16 +207,17 @@ impl Life {
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
         let (registration, versions) = (self.me.clone(), self.versions);
+        let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
             _ if self.me.floating_ip.is_none() => {
-                return Some(Request::Register { registration, replaces, versions });
+                return Some(Request::Register { registration, replaces, is_heir, versions });
             }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
             OwnAddress::AddedIn(epoch) => Some(epoch),
         };
-        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in, versions })))
+        Some(Request::Claim(Box::new(Claim { registration, replaces, is_heir, added_in, versions })))
     }
 
     fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -250,8 +257,16 @@ mod tests {
                 image.apply(record, &mut Delta::default());
                 let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();
                 let (image, address) = (&image, OwnAddress::Unwanted);
-                let world =
-                    Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
+                let world = Circumstances {
+                    image,
+                    controller,
+                    stalled,
+                    late,
+                    disk_full,
+                    awaits_anchors,
+                    is_vote_in_doubt: false,
+                    address,
+                };
                 life.poll(Moment::START, &world)
             };
             step_after(Record::BrokerRegistered(me.into()));

@@ -7,6 +7,7 @@ use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
+pub use shoal_sim::Way;
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
@@ -122,4 +123,15 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
         .with_replication_factor(2);
     let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
+}
+
+/// As [`apart`], once in each [`Way`].
+pub fn apart_going_on(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
+    for way in Way::BOTH {
+        let story = story.clone();
+        apart(async move |sim| {
+            way.prepare(sim).await;
+            story(sim).await;
+        });
+    }
 }

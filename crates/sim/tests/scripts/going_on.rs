@@ -25,30 +25,36 @@ async fn goes_on(sim: &Sim, producer: &mut Producer) {
 
 #[test]
 fn the_voters_that_outlive_a_minority_survive_every_kind_of_restart() {
-    for size in [3, 5] {
-        script(Setup::of(size), async move |sim| {
-            let all = sim.brokers();
-            let (dead, survivors) = all.split_at(size / 2);
-            let (_, mut producer) = written(sim, "t", &[dead[0], survivors[0], survivors[1]]).await;
-            let copy = sim.copy_disks(survivors[0]);
-            for &broker in dead {
-                sim.crash(broker);
-                await_fence(sim, broker).await;
-            }
-            for round in 0..5 {
-                match round {
-                    0 => stop(sim, survivors[1]).await,
-                    1 => sim.crash(sim.controller().unwrap()),
-                    2 => sim.restore(&copy, Drive::BOTH),
-                    3 => sim.wipe(survivors[1], Drive::BOTH),
-                    _ => blackout(sim),
+    for way in Way::BOTH {
+        for size in [3, 5] {
+            script(Setup::of(size), async move |sim| {
+                way.prepare(sim).await;
+                let all = sim.brokers();
+                let (dead, survivors) = all.split_at(size / 2);
+                let (_, mut producer) = written(sim, "t", &[dead[0], survivors[0], survivors[1]]).await;
+                let copy = sim.copy_disks(survivors[0]);
+                for &broker in dead {
+                    sim.crash(broker);
+                    await_fence(sim, broker).await;
                 }
-                survivors.iter().filter(|it| !sim.is_up(**it)).for_each(|&broker| sim.clear_memory(broker));
-                sim.sleep(secs(2)).await;
-                survivors.iter().for_each(|&broker| sim.start(broker));
-                goes_on(sim, &mut producer).await;
-            }
-        });
+                for round in 0..5 {
+                    match round {
+                        0 => stop(sim, survivors[1]).await,
+                        1 => sim.crash(sim.controller().unwrap()),
+                        2 => sim.restore(&copy, Drive::BOTH),
+                        3 => sim.wipe(survivors[1], Drive::BOTH),
+                        _ => blackout(sim),
+                    }
+                    survivors
+                        .iter()
+                        .filter(|it| !sim.is_up(**it))
+                        .for_each(|&broker| sim.clear_memory(broker));
+                    sim.sleep(secs(2)).await;
+                    survivors.iter().for_each(|&broker| sim.start(broker));
+                    goes_on(sim, &mut producer).await;
+                }
+            });
+        }
     }
 }
 

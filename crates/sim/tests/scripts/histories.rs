@@ -101,7 +101,7 @@ async fn expect_file(sim: &Sim, broker: BrokerId, ending: &str) {
 /// The leader has deleted its own records at those offsets, so there are no batches to compare.
 #[test]
 fn a_partition_that_is_added_again_after_a_restore_is_told_from_the_lost_one() {
-    apart(async |sim| {
+    apart_going_on(async |sim| {
         let (first, _) = written(sim, "t", &[A, B, C]).await;
         let second = TopicPartition { index: 1, ..first };
         let grow_and_write = async |records| {
