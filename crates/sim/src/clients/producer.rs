@@ -87,7 +87,10 @@ impl Sim {
     /// Waits for a producer id.
     pub async fn producer(&self, partition: &TopicPartition) -> Producer {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
-        let answer = self.insist(&request, 4, |answer| answer.error_code == 0).await;
+        // A reverted machine cannot know which ids it has given out.
+        let is_excused =
+            |id| self.world().checks.has_reverted && self.world().checks.ledger.knows_producer(id);
+        let answer = self.insist(&request, 4, |it| it.error_code == 0 && !is_excused(it.producer_id.0)).await;
         let id = answer.producer_id.0;
         let writer = self.world().checks.ledger.add_writer(id);
         Producer {

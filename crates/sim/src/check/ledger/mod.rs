@@ -153,8 +153,12 @@ impl Ledger {
         (0..).zip(entries).filter_map(|(offset, entry)| Some((offset, (*entry)?)))
     }
 
+    pub fn knows_producer(&self, id: i64) -> bool {
+        self.writers.iter().any(|writer| writer.producer_id == id)
+    }
+
     pub fn add_writer(&mut self, producer_id: i64) -> u32 {
-        if self.writers.iter().any(|writer| writer.producer_id == producer_id) {
+        if self.knows_producer(producer_id) {
             broken!(Idempotence, "producer id {producer_id} was given out twice");
         }
         self.add_epoch(producer_id, 0)
