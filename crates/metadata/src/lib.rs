@@ -12,6 +12,7 @@ mod config;
 mod deleted_names;
 mod delta;
 mod event;
+mod fences;
 mod first_epochs;
 mod floating;
 mod health;
@@ -38,6 +39,7 @@ pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig, check_keys_exist_
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
+pub use fences::{Author, Fences, SubjectId};
 pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
@@ -56,4 +58,4 @@ pub use request::{
 pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
-pub use warrant::{Caller, Issued, Warrant};
+pub use warrant::{Caller, Fenced, Issued, Warrant};

@@ -5,6 +5,7 @@
 
 pub mod generations;
 pub mod histories;
+pub mod late_requests;
 mod list;
 pub mod replicas;
 mod verdict;

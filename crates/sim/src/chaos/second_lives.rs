@@ -118,6 +118,7 @@ async fn restore(sim: &Sim) {
     sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
     let go_on_without_it = async {
         while sim.controller().is_none() || sim.say_gone(late).await.is_err() {
+            _ = sim.excuse_absent_voters().await;
             sim.sleep(ms(500)).await;
         }
         grow().await;
