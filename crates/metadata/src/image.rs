@@ -66,6 +66,7 @@ pub struct Image {
     pub version: Version,
     #[serde(skip)]
     pub fences: Fences,
+    #[serde(skip)]
     pub first_epochs: FirstEpochs,
 }
 

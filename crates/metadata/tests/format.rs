@@ -175,9 +175,8 @@ fn records_and_images_keep_their_bytes() {
         kind 39: 48bac528
         kind 41: b4439612
         kind 40: 57ce08fa
-        image: 712a3d09
-        kind 40: 7424ad3c
-        kind 41: f0d78148
+        kind 42: 53619dd2
+        kind 43: bfb8d345
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);
