@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, DiskId, PartitionId, TopicId, Version, Versions};
+use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
@@ -94,6 +94,10 @@ pub enum Record {
     },
     /// Only a snapshot has this.
     FencesRestated(Box<Fences>),
+    /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
+    EpochsUsedBefore(LeaderEpoch),
+    /// The topic's first leader epoch, if that is not zero.
+    TopicBegan(TopicId, LeaderEpoch),
     /// Those of the broker's present run.
     ListenersReported(BrokerId, crate::Listeners),
 }

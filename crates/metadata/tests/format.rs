@@ -46,7 +46,7 @@ fn one_of_each_kind() -> Vec<Record> {
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
     let mut lineage = Lineage::default();
-    lineage.add_election(LeaderEpoch(15), 16, &[broker]);
+    lineage.add_election(LeaderEpoch(15), 16);
     lineage.add_removal(broker, LeaderEpoch(17));
     lineage.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =
@@ -117,6 +117,8 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DiskDrained(BrokerId(5), NonZero::new(40).map(shoal_base::DiskId)),
         Record::FencesRestated(Box::default()),
         Record::Decided { index: 35, author: Author(36), subjects: vec![SubjectId(37)] },
+        Record::EpochsUsedBefore(LeaderEpoch(35)),
+        Record::TopicBegan(topic, LeaderEpoch(36)),
         Record::ListenersReported(
             broker,
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
@@ -152,7 +154,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: ce0594f6
+        kind 17: f2d7e208
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -177,6 +179,9 @@ fn records_and_images_keep_their_bytes() {
         kind 39: 48bac528
         kind 41: b4439612
         kind 40: 57ce08fa
+        kind 42: 53619dd2
+        kind 43: bfb8d345
+        image: d843ed7c
         kind 40: b5d633e1
         image: 712a3d09
     "#]]

@@ -4,6 +4,7 @@
 //! Each can be run with one rule switched off, to show that the rule is needed and that the check can fail.
 
 pub mod generations;
+pub mod histories;
 pub mod late_requests;
 mod list;
 pub mod replicas;

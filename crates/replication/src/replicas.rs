@@ -15,6 +15,7 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
+use crate::inquiry::{Inquiries, Leftover};
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -32,11 +33,10 @@ pub struct Replicas {
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
-    pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
+    pub(crate) removed_at: BTreeMap<PartitionId, Leftover>,
+    pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    /// Ours, whose lineage may have yet to say what was kept of the records from before a take-over.
-    pub(crate) taken_over: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
@@ -54,6 +54,7 @@ pub struct Replicas {
     stride: Stride,
     /// Since the last poll.
     sync_ended: bool,
+    must_exit: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     jobs: Vec<Job>,
@@ -93,8 +94,8 @@ impl Replicas {
             damaged: BTreeMap::new(),
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
+            inquiries: Inquiries::default(),
             expected_leftovers: BTreeSet::new(),
-            taken_over: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),
@@ -109,6 +110,7 @@ impl Replicas {
             comparison: Comparison::default(),
             stride: Stride::default(),
             sync_ended: false,
+            must_exit: false,
             credits: Vec::new(),
             jobs: Vec::new(),
         }
@@ -192,6 +194,7 @@ impl Replicas {
             self.review(outputs);
         }
         self.feed_laggards();
+        self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
         mark!("replication: a turn only syncs", if step == Step::Sync);
@@ -201,7 +204,8 @@ impl Replicas {
             Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),
         }
         self.read_storage_notices();
-        outputs.extend(std::mem::take(&mut self.cx.is_reverted).then_some(Output::Reverted));
+        outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
+        self.inquiries.flush(outputs);
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
             self.cx.links.flush(outputs);
@@ -265,6 +269,7 @@ impl Replicas {
                 AfterSync::FollowerDeleted(leader, session, start) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
+                AfterSync::Reverted => self.must_exit = true,
                 AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
                 AfterSync::Probed(link) => {
                     cx.links.owner(link).into_iter().for_each(|peer| cx.links.send(peer, &Message::Probed));
@@ -276,7 +281,13 @@ impl Replicas {
     fn read_storage_notices(&mut self) {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
-                storage::Notice::Loaded(id) => id,
+                storage::Notice::Loaded(id) => {
+                    self.go_on_inquiring(id);
+                    if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {
+                        follower.show(&mut self.cx);
+                    }
+                    id
+                }
                 storage::Notice::Expired(id, expiry) => {
                     self.handle_expired(id, expiry);
                     continue;

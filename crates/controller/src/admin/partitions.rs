@@ -2,9 +2,8 @@
 
 use std::cmp::Reverse;
 
-use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Floor, Motion, Partition, Prefix, Record, RefusalKind, Replica, Standing};
+use shoal_metadata::{Floor, Motion, Partition, Record, RefusalKind, Replica, Standing};
 
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
@@ -77,13 +76,7 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     Ok(())
 }
 
-pub fn elect_unvouched(
-    draft: &mut Draft,
-    reports: &Reports,
-    id: PartitionId,
-    up: &[BrokerId],
-    rng: &mut SmallRng,
-) -> Answer {
+pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up: &[BrokerId]) -> Answer {
     let image = draft.image();
     let before = find_partition(image, id)?;
     if before.leader.is_some() {
@@ -127,7 +120,7 @@ pub fn elect_unvouched(
     }
     // From here on the winner's log is the truth, and no other is known to match it.
     // Nor is it known which epochs the absent ones have seen.
-    let mut after = Partition { epoch: recovery::leap_past(before.epoch), ..before.clone() };
+    let mut after = Partition { epoch: recovery::leap_past(draft, before.epoch), ..before.clone() };
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
@@ -137,12 +130,11 @@ pub fn elect_unvouched(
     // Committed records are the same in every log, unless a decision that parted their histories has been forgotten.
     let report =
         reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
-    let reach = report.and_then(|it| Some(Prefix { epoch: it.stamp?, end: it.end }));
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
-    let parted_from = reach.and_then(|it| image.lineage(id)?.parted_from(it.epoch, before.epoch));
+    let parted_from = report.and_then(|it| image.lineage(id)?.parted_from(it.stamp?, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
-    let epoch = reports.crown(draft, id, &before, after, best.broker, rng);
-    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed, reach));
+    let epoch = reports.crown(draft, id, &before, after, best.broker);
+    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed));
     Ok(())
 }
 

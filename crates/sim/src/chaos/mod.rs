@@ -20,6 +20,7 @@ mod nemesis;
 mod outage;
 mod rebalances;
 mod rot;
+mod second_lives;
 mod settings;
 mod take_over;
 
@@ -153,6 +154,8 @@ async fn storm(sim: Sim) {
         copied_folders::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.15)) {
         drained::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.5)) {
+        second_lives::strike(&sim).await;
     }
 }
 
