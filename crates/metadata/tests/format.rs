@@ -181,9 +181,8 @@ fn records_and_images_keep_their_bytes() {
         kind 40: 57ce08fa
         kind 42: 53619dd2
         kind 43: bfb8d345
+        kind 44: 73d29f0a
         image: d843ed7c
-        kind 40: b5d633e1
-        image: 712a3d09
     "#]]
     .assert_eq(&checksums);
 }
