@@ -305,23 +305,30 @@ impl Write {
 }
 
 /// Returns the error code, which is -1 too if the connection was lost.
-fn write(link: &mut TcpStream, Write { batch, client_id, timeout_ms, acks }: &Write) -> i16 {
+fn write(link: &mut TcpStream, what: &Write) -> i16 {
+    try_write(link, what).unwrap_or(-1)
+}
+
+fn try_write(link: &mut TcpStream, Write { batch, client_id, timeout_ms, acks }: &Write) -> io::Result<i16> {
     let topic = TopicProduceData::default()
         .with_name(TopicName("trips".into()))
         .with_partition_data(vec![PartitionProduceData::default().with_records(Some(batch.clone()))]);
     let request =
         ProduceRequest::default().with_acks(*acks).with_timeout_ms(*timeout_ms).with_topic_data(vec![topic]);
     if *acks == 0 {
-        return link.write_all(&frame(&request, 9, client_id)).map_or(-1, |()| 0);
+        return link.write_all(&frame(&request, 9, client_id)).map(|()| 0);
     }
     call(link, &request, 9, client_id)
-        .map_or(-1, |answer| answer.responses[0].partition_responses[0].error_code)
+        .map(|answer| answer.responses[0].partition_responses[0].error_code)
 }
 
-/// Hangs up on a write that is held back.
+/// Hangs up on a write that is held back, and only then returns -1: a closed connection would spend a retry too.
 fn write_impatiently(mut link: TcpStream, what: &Write, patience_ms: u64) -> i16 {
     link.set_read_timeout(Some(Duration::from_millis(patience_ms))).unwrap();
-    write(&mut link, what)
+    try_write(&mut link, what).unwrap_or_else(|error| {
+        assert_eq!(error.kind(), io::ErrorKind::WouldBlock, "the write was not held back");
+        -1
+    })
 }
 
 fn call<R: Request>(

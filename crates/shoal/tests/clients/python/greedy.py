@@ -4,8 +4,9 @@ import logging
 import os
 import sys
 import time
+from collections import Counter
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 
 action, bootstrap = sys.argv[1:]
 SETTLING, MEASURED, VALUE = 3, 25 if action == "produce" else 12, bytes(1000)
@@ -16,6 +17,8 @@ counts = dict(bytes=0, throttled=0, troubles=0)
 began = last = None
 # When the measuring began and ended.
 edges = []
+# By partition.
+delivered = Counter()
 
 
 def count(size):
@@ -40,6 +43,21 @@ def trouble(what):
     print(what)
 
 
+def unless_timed_out(error):
+    """A time-out closes the connection, and there is only one broker."""
+    if error.code() not in (KafkaError._TIMED_OUT, KafkaError._ALL_BROKERS_DOWN):
+        trouble(error)
+
+
+def on_delivery(error, message):
+    """A gap in the offsets would be a retry that was stored twice."""
+    if error or message.offset() != delivered[message.partition()]:
+        trouble(error or f"offset {message.offset()} in place of {delivered[message.partition()]}")
+    else:
+        count(len(VALUE))
+    delivered[message.partition()] += 1
+
+
 class TimeOuts(logging.Handler):
     def emit(self, record):
         if "timed out" in record.getMessage().lower():
@@ -54,7 +72,7 @@ config = {
     "client.id": "greedy",
     "socket.timeout.ms": 1000,
     "logger": log,
-    "error_cb": print if OVERSENDS else trouble,
+    "error_cb": unless_timed_out if OVERSENDS else trouble,
     "throttle_cb": lambda _: counts.update(throttled=counts["throttled"] + 1),
 }
 
@@ -63,7 +81,7 @@ if action == "produce":
     producer = Producer(config | limits)
     while not is_over():
         try:
-            producer.produce("trips", VALUE, on_delivery=lambda error, _: trouble(error) if error else count(len(VALUE)))
+            producer.produce("trips", VALUE, on_delivery=on_delivery)
             producer.poll(0)
         except BufferError:
             producer.poll(0.01)
