@@ -154,6 +154,10 @@ impl Connections {
         self.open.get(&id).map(|connection| &connection.origin)
     }
 
+    pub fn rights(&self, id: ConnectionId) -> Option<&Rights> {
+        self.open.get(&id)?.rights.as_ref()
+    }
+
     pub fn has_logged_in(&self, id: ConnectionId) -> bool {
         self.open.get(&id).is_some_and(|connection| connection.logged_in_as.is_some())
     }

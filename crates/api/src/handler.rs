@@ -8,6 +8,7 @@ use shoal_replication::Replicas;
 use crate::Api;
 use crate::admin::EchoNeed;
 use crate::connections::Responder;
+use crate::data::Produce;
 use crate::security::Guarded;
 
 /// The body of a request, which knows how to get itself answered.
@@ -22,6 +23,10 @@ pub(crate) trait Handler: Guarded + Send {
 
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {
+        None
+    }
+
+    fn as_produce(&mut self) -> Option<&mut Produce> {
         None
     }
 

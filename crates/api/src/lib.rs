@@ -39,15 +39,15 @@ use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
 use crate::admin::{EchoNeed, Errands, Gate};
-use crate::cluster::MetadataCache;
+use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
 use crate::groups::Inquiries;
 use crate::handler::Call;
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
-pub use data::GAP_MESSAGE;
+pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
@@ -109,6 +109,8 @@ pub struct Api {
     producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
+    missing_topics: MissingTopics,
+    recompressing: Recompressing,
     metadata: MetadataCache,
     gate: Gate,
     errands: Errands,
@@ -132,6 +134,8 @@ impl Api {
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
+            missing_topics: MissingTopics::default(),
+            recompressing: Recompressing::default(),
             metadata: MetadataCache::default(),
             gate: Gate::default(),
             errands: Errands::default(),
@@ -231,6 +235,7 @@ impl Api {
         self.registered = true;
         self.gate.handle_image(replicas.image().index);
         self.metadata.invalidate(delta);
+        self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.errands.handle_image(replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
@@ -291,6 +296,7 @@ impl Api {
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.gate.poll(outputs);
+        outputs.extend(self.missing_topics.unsent.take().map(Output::Ask));
         outputs.extend(self.excused.take().map(Output::Excuse));
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);

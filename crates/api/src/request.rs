@@ -28,6 +28,10 @@ pub struct Request {
     pub may_be_given_up: bool,
     memory: usize,
     decoded_memory: usize,
+    /// The part of its memory that recompressing has added.
+    growth: usize,
+    /// Whether it was too slow to parse on the data thread. The scheduler sets this.
+    pub was_costly: bool,
 }
 
 /// What an API's parser is given.
@@ -63,6 +67,8 @@ impl Request {
                 echo_need: EchoNeed::None,
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
+                growth: 0,
+                was_costly: false,
                 is_followed: false,
                 may_be_given_up: false,
             });
@@ -77,6 +83,8 @@ impl Request {
             echo_need,
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
+            growth: 0,
+            was_costly: false,
             is_followed: false,
             may_be_given_up: false,
         })
@@ -93,7 +101,12 @@ impl Request {
     }
 
     pub(crate) fn frame_bytes(&self) -> usize {
-        self.memory - self.decoded_memory - OVERHEAD_BYTES
+        self.memory - self.decoded_memory - self.growth - OVERHEAD_BYTES
+    }
+
+    pub(crate) fn grow(&mut self, bytes: usize) {
+        self.memory += bytes;
+        self.growth += bytes;
     }
 
     /// Whether [`Self::parse_until`] is quick with this frame, apart from decompressing, which can be interrupted.

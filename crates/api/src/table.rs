@@ -81,6 +81,7 @@ static APIS: &[Entry] = &[
     entry::<UnregisterBrokerRequest>(0..=0),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
+    entry::<ListConfigResourcesRequest>(0..=1),
     entry::<DescribeTopicPartitionsRequest>(0..=0),
 ];
 

@@ -17,6 +17,8 @@ pub struct Retention {
     pub compact: bool,
     /// How long a record is safe from compaction.
     pub compaction_lag: Duration,
+    /// How long a record may wait for compaction, unless `compaction_lag` still protects its segment.
+    pub longest_compaction_lag: Duration,
     /// How long a tombstone outlives the values that it replaced.
     pub tombstone_life: Duration,
     pub segment_bytes: u64,
@@ -35,6 +37,7 @@ impl Default for Retention {
             timestamp_lead: Duration::from_hours(1),
             compact: false,
             compaction_lag: Duration::ZERO,
+            longest_compaction_lag: Duration::from_millis(i64::MAX as u64),
             tombstone_life: DAY,
             segment_bytes: 1 << 30,
             segment_age: 7 * DAY,

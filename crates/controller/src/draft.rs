@@ -12,7 +12,7 @@ use shoal_metadata::{
 use crate::history::History;
 
 pub struct Draft<'a> {
-    now: Now,
+    pub now: Now,
     image: Image,
     records: Vec<Record>,
     delta: Delta,
@@ -89,8 +89,7 @@ impl<'a> Draft<'a> {
 
     /// The smallest in-sync set with which the partition takes writes.
     pub fn min_in_sync(&self, topic: TopicId, partition: &Partition) -> usize {
-        let of_topic = self.image.topic(topic).map_or(0, |topic| topic.config.min_in_sync);
-        of_topic.max(partition.least_in_sync())
+        self.image.topic(topic).map_or(partition.least_in_sync(), |it| it.config.min_in_sync_of(partition))
     }
 
     pub fn push(&mut self, record: Record) {

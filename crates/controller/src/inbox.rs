@@ -105,6 +105,7 @@ impl Inbox {
             Request::Register { .. }
             | Request::Claim(_)
             | Request::ReportHook { .. }
+            | Request::ReportMissingTopic(_)
             | Request::ReportRefusals { .. }
             | Request::Return
             | Request::DiskFull

@@ -24,6 +24,7 @@ mod layout;
 mod leadership;
 mod lineages;
 mod losses;
+mod missing_topics;
 mod names;
 mod placement;
 mod reassignment;
@@ -213,6 +214,7 @@ impl Controller {
                     self.unreadable.hear(&mut draft, from, found, as_of)
                 }
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
+                Request::ReportMissingTopic(name) => missing_topics::hear(&mut draft, &name),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)

@@ -180,6 +180,7 @@ fn admin() -> Vec<Bytes> {
         every_version(with!(ElectLeadersRequest, topic_partitions: Some(vec![elected]))),
         every_version(with!(MetadataRequest, topics: Some(vec![looked_up]))),
         every_version(with!(DescribeTopicPartitionsRequest, topics: vec![paged])),
+        every_version(ListConfigResourcesRequest::default()),
         every_version(with!(DescribeQuorumRequest, topics: vec![quorum])),
         every_version(with!(DescribeLogDirsRequest, topics: None)),
         every_version(with!(ListPartitionReassignmentsRequest, topics: None)),

@@ -116,7 +116,9 @@ pub enum Refusal {
     Rebalancing,
     #[error("The member has no protocol in common with the group.")]
     NoCommonProtocol,
-    #[error("The session timeout must be from 6 seconds to 30 minutes.")]
+    #[error(
+        "The session timeout must be from the cluster's group.min.session.timeout.ms to its group.max.session.timeout.ms."
+    )]
     InvalidSession,
     #[error("The pattern is not a regular expression, or is too large.")]
     InvalidPattern,

@@ -1,6 +1,5 @@
 //! How large and how patient a group may be. `docs/compatibility.md` repeats these for people.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_base::{Shares, Threshold, threshold};
@@ -28,7 +27,6 @@ const BROKER_BYTES: usize = 256 << 20;
 /// What the groups of one broker take, by their owners. An owner who has little may grow past the last two limits.
 pub type Room = Shares<BROKER_BYTES>;
 
-/// What a classic member may ask for. These are Kafka's defaults.
-pub const SESSIONS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_secs(1800);
+/// Unless the cluster's settings name another.
 pub const CONSUMER_SESSION: Threshold<Duration> =
     threshold!("groups: session of a consumer", Duration::from_secs(45), Duration::from_secs(5));

@@ -27,6 +27,8 @@ pub enum EventKind {
     Election,
     /// Trouble that may be mended in a moment, and yet says that a disk is failing.
     Damage,
+    /// Clients wait for a topic that does not exist. They choose the names, so these must push out no other events.
+    MissingTopic,
 }
 
 impl Event {

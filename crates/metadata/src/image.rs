@@ -76,6 +76,9 @@ impl Image {
     pub fn supplement(&self) -> Vec<Record> {
         let mut records = vec![Record::VersionRaised(self.version)];
         records.extend(self.brokers().map(|it| Record::VersionsReported(it.registration.id, it.versions)));
+        // What topics inherit is not stored.
+        let has_defaults = !self.settings.topic_defaults.given.is_empty();
+        records.extend(has_defaults.then(|| Record::SettingsChanged(self.settings().clone().into())));
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
@@ -347,10 +350,12 @@ impl Image {
                 };
                 self.topics.insert(id, Arc::new(topic));
                 self.next_topic = TopicId(id.0.saturating_add(1));
+                self.inherit(id);
                 delta.topics.push(id);
             }
             Record::TopicConfigured(id, config) => {
                 self.edit_topic(id, |topic| topic.config = *config);
+                self.inherit(id);
                 delta.topics.push(id);
             }
             Record::TopicDeleted(id) => {
@@ -390,7 +395,13 @@ impl Image {
                 if settings.retention_grace != self.settings.retention_grace {
                     delta.topics.extend(self.topics.keys());
                 }
+                let has_defaults = |settings: &Settings| !settings.topic_defaults.given.is_empty();
+                let concerns_topics = has_defaults(&self.settings) || has_defaults(&settings);
                 self.settings = settings.into();
+                if concerns_topics {
+                    let topics = Vec::from_iter(self.topics.keys().copied());
+                    delta.topics.extend(topics.into_iter().filter(|&id| self.inherit(id)));
+                }
             }
             Record::EventTimed(number, took) => self.events.set_time_taken(number, took),
             Record::CredentialChanged { user, hash, credential } => {
@@ -457,6 +468,14 @@ impl Image {
             self.edit_topic(topic, |it| it.partitions.change_page(stretch, holder, note));
             stretch.clear();
         }
+    }
+
+    /// Works out the topic's config from its own values and the cluster's defaults. Returns whether that changed it.
+    fn inherit(&mut self, id: TopicId) -> bool {
+        let changed = self.topic(id).and_then(|topic| {
+            Some(topic.config.over(self.settings.defaults_of(&topic.name)?)).filter(|it| *it != topic.config)
+        });
+        changed.map(|config| self.edit_topic(id, |topic| topic.config = config)).is_some()
     }
 
     fn remember_deletion(&mut self, topic: &Topic) {

@@ -33,7 +33,10 @@ pub mod words;
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Refusals, Registration};
-pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig, check_keys_exist_in};
+pub use config::{
+    ConfigKey, ConfigKind, Settings, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
+    tidy_config_value,
+};
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};

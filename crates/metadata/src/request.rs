@@ -82,6 +82,8 @@ pub enum Request {
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
+    /// The sender's clients keep asking for a topic of this name, and there is none.
+    ReportMissingTopic(String),
 }
 
 impl Request {
@@ -98,6 +100,7 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
+            | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,
@@ -131,7 +134,7 @@ impl InSyncProposal {
         };
         let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
         partition.in_sync().all(|member| self.names(member))
-            && trusted.count() >= partition.least_in_sync().max(topic.config.min_in_sync)
+            && trusted.count() >= topic.config.min_in_sync_of(partition)
     }
 }
 

@@ -59,6 +59,7 @@ impl Topic {
     pub const OF_GROUPS: &str = "__consumer_offsets";
     /// Where the cluster has that many brokers.
     pub const DEFAULT_COPIES: usize = 3;
+    pub const MOST_COPIES: usize = 16;
     pub const LONGEST_NAME: usize = 249;
     pub const MOST_PARTITIONS: u32 = 200_000;
 

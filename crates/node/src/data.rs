@@ -250,6 +250,15 @@ impl DataPlane {
         self.api.delay(now, connection, request)
     }
 
+    /// See [`api::Api::recompression`].
+    pub fn recompression(
+        &self,
+        connection: ConnectionId,
+        request: &mut api::Request,
+    ) -> Option<api::Recompression> {
+        self.api.recompression(connection, request, self.replicas.image())
+    }
+
     /// The driver has given socket work to another thread. This is only counted.
     pub fn note_socket_job(&mut self) {
         self.modes.socket_jobs += 1;

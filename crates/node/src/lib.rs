@@ -24,7 +24,9 @@ pub use data::{DataInput, DataOutput, DataPlane};
 pub use scheduler::{
     ClientLimits, Driver, Incoming, Lap, ParseJob, Parsed, Pressure, Scheduler, Socket, Tenant, line_of,
 };
-pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
+pub use shoal_api::{
+    ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Recompression, Request,
+};
 use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;

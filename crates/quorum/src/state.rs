@@ -245,6 +245,20 @@ mod tests {
         assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 
+    /// Otherwise a broker that starts from one would delete after seven days what was to be kept.
+    #[test]
+    fn topics_still_have_the_clusters_defaults_after_a_snapshot() {
+        let settings =
+            shoal_metadata::Settings::parse([("log.retention.hours".into(), "-1".into())].into()).unwrap();
+        let created = Record::TopicCreated { id: TopicId(0), uuid: Default::default(), name: "t".into() };
+        let records = Change::Records(vec![created, Record::SettingsChanged(settings.into())]);
+        let mut state = State::blank(ClusterId::default());
+        state.apply(1, &pack(&records), &mut Delta::default()).unwrap();
+        let read = unpack::<State>(&pack(&state)).unwrap().image;
+        assert_eq!(read.topic(TopicId(0)).unwrap().config.retention.max_age, None);
+        assert_eq!(read, state.image);
+    }
+
     #[test]
     #[ignore = "a measurement"]
     fn applying_entries_that_change_every_partition() {

@@ -2,7 +2,7 @@
 
 use shoal_base::{Batch, BatchHeader, NewBatch, Sequence, crc32c};
 
-use crate::{Codec, Record, RecordError, Records, varint};
+use crate::{Codec, Compression, Record, RecordError, Records, varint};
 
 #[derive(Debug, Default)]
 pub struct BatchBuilder {
@@ -44,7 +44,8 @@ impl BatchBuilder {
     pub fn finish(self, codec: Codec, sequence: Option<Sequence>) -> NewBatch {
         let mut blank = NewBatch::wrap(&[], self.count, self.first_timestamp, sequence);
         blank.set_max_timestamp(self.max_timestamp);
-        NewBatch::copy_from(&refill(&blank, codec, &self.records, self.count)).expect("it was just sealed")
+        NewBatch::copy_from(&refill(&blank, codec.into(), &self.records, self.count))
+            .expect("it was just sealed")
     }
 }
 
@@ -63,16 +64,25 @@ pub fn retain(batch: &Batch, mut keep: impl FnMut(&Record<'_>) -> bool) -> Resul
         return Ok(batch.clone());
     }
     let codec = if count == 0 { Codec::None } else { Codec::of(batch.header())? };
-    Ok(Batch::copy_from(&refill(batch, codec, &kept, count))?)
+    Ok(Batch::copy_from(&refill(batch, codec.into(), &kept, count))?)
+}
+
+/// The same header and records, in another codec. Equal batches give equal results, so a retry keeps its original's checksum.
+pub fn recompress(batch: &NewBatch, compression: Compression) -> Result<NewBatch, RecordError> {
+    let (mut records, mut plain) = (Records::of(batch)?, Vec::new());
+    while let Some(record) = records.next_record()? {
+        varint::put_bytes(&mut plain, Some(record.encoded));
+    }
+    Ok(NewBatch::copy_from(&refill(batch, compression, &plain, batch.header().record_count()))?)
 }
 
 /// A batch with the header of `model` and other records.
-fn refill(model: &[u8], codec: Codec, records: &[u8], count: i32) -> Vec<u8> {
+fn refill(model: &[u8], compression: Compression, records: &[u8], count: i32) -> Vec<u8> {
     let mut bytes = model[..BatchHeader::SIZE].to_vec();
-    codec.deflate(records, &mut bytes).expect("compressing into memory cannot fail");
+    compression.deflate(records, &mut bytes).expect("compressing into memory cannot fail");
     let length = bytes.len() as i32 - 12;
     bytes[8..12].copy_from_slice(&length.to_be_bytes());
-    bytes[22] = bytes[22] & !Codec::MASK as u8 | codec as u8;
+    bytes[22] = bytes[22] & !Codec::MASK as u8 | compression.codec as u8;
     bytes[57..61].copy_from_slice(&count.to_be_bytes());
     let checksum = crc32c(&bytes[21..]);
     bytes[17..21].copy_from_slice(&checksum.to_be_bytes());

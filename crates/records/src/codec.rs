@@ -1,6 +1,7 @@
 //! Kafka's four compression formats, each as a stream, so that a reader can stop a bomb part way.
 
 use std::io::{self, Cursor, Read, Write};
+use std::time::Duration;
 
 use shoal_base::BatchHeader;
 
@@ -35,16 +36,45 @@ impl Codec {
             Self::Zstd => Box::new(zstd::stream::read::Decoder::with_buffer(packed)?),
         })
     }
+}
+
+/// A codec, and how hard it tries. Only gzip and zstd have levels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Compression {
+    pub codec: Codec,
+    /// `None` is the codec's default.
+    pub level: Option<i32>,
+}
+
+impl From<Codec> for Compression {
+    fn from(codec: Codec) -> Self {
+        Self { codec, level: None }
+    }
+}
+
+impl Compression {
+    /// A high guess at the time that one batch of so many plain bytes takes.
+    pub fn time_for(self, plain_bytes: usize) -> Duration {
+        let nanos_a_byte = match (self.codec, self.level) {
+            (Codec::None | Codec::Snappy | Codec::Lz4, _) => 4,
+            (Codec::Zstd, None | Some(..=4)) => 10,
+            (Codec::Gzip, _) | (Codec::Zstd, Some(..=9)) => 60,
+            (Codec::Zstd, _) => 1000,
+        };
+        // Setting up a codec's tables costs as much as a few kilobytes.
+        Duration::from_nanos((plain_bytes as u64 + 2048) * nanos_a_byte)
+    }
 
     pub(crate) fn deflate(self, plain: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
-        match self {
-            Self::None => out.write_all(plain),
-            Self::Gzip => {
-                let mut encoder = flate2::write::GzEncoder::new(out, flate2::Compression::default());
+        match self.codec {
+            Codec::None => out.write_all(plain),
+            Codec::Gzip => {
+                let level = self.level.map(|level| flate2::Compression::new(level as u32));
+                let mut encoder = flate2::write::GzEncoder::new(out, level.unwrap_or_default());
                 encoder.write_all(plain)?;
                 encoder.try_finish()
             }
-            Self::Snappy => {
+            Codec::Snappy => {
                 out.extend_from_slice(XERIAL_HEADER);
                 for block in plain.chunks(32 << 10) {
                     let packed = snap::raw::Encoder::new().compress_vec(block)?;
@@ -53,12 +83,15 @@ impl Codec {
                 }
                 Ok(())
             }
-            Self::Lz4 => {
+            Codec::Lz4 => {
                 let mut encoder = lz4_flex::frame::FrameEncoder::new(out);
                 encoder.write_all(plain)?;
                 Ok(encoder.try_finish()?)
             }
-            Self::Zstd => out.write_all(&zstd::bulk::compress(plain, zstd::DEFAULT_COMPRESSION_LEVEL)?),
+            Codec::Zstd => out.write_all(&zstd::bulk::compress(
+                plain,
+                self.level.unwrap_or(zstd::DEFAULT_COMPRESSION_LEVEL),
+            )?),
         }
     }
 }

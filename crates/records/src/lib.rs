@@ -1,5 +1,5 @@
 //! The records inside a batch. Most of Shoal moves batches without opening them; this crate is for the
-//! few places that must look: checking what a producer sent, compacting, and finding a time.
+//! few places that must look: checking what a producer sent, recompressing it, compacting, and finding a time.
 
 mod allowance;
 mod build;
@@ -11,8 +11,8 @@ mod validate;
 mod varint;
 
 pub use allowance::Allowance;
-pub use build::{BatchBuilder, retain};
-pub use codec::Codec;
+pub use build::{BatchBuilder, recompress, retain};
+pub use codec::{Codec, Compression};
 pub use compare::{has_same_bytes, has_same_records};
 pub use read::{MAX_INFLATED_BYTES, Record, Records};
 pub use validate::{Validated, validate};

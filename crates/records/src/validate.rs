@@ -18,6 +18,10 @@ pub struct Validated {
     pub timestamps: RangeInclusive<i64>,
     /// A checksum of the first record's key and value, which a retry keeps however it is dated, cut or compressed.
     pub first_record: u32,
+    /// Of all its records, before any compression.
+    pub plain_bytes: u32,
+    /// Of the largest record that came compressed, once it is decompressed.
+    pub largest_inflated: u32,
 }
 
 /// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`.
@@ -33,16 +37,21 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
     let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);
     allowance.bytes = allowance.bytes.saturating_sub(records.inflated());
-    let (timestamps, all_keyed, first_record) = survey.map_err(|error| match error {
-        RecordError::Compression if (allowance.is_overdue)() => RecordError::TooSlow,
-        error => error,
-    })?;
+    let Survey { timestamps, all_keyed, first_record, largest_record } =
+        survey.map_err(|error| match error {
+            RecordError::Compression if (allowance.is_overdue)() => RecordError::TooSlow,
+            error => error,
+        })?;
     let max_timestamp = NO_TIMESTAMP.max(*timestamps.end());
     // Some clients leave this field out. Kafka fills it in too, as retention and look-ups depend on it.
     if max_timestamp != batch.header().max_timestamp() {
         batch.set_max_timestamp(max_timestamp);
     }
-    Ok(Validated { batch, all_keyed, timestamps, first_record })
+    let (plain_bytes, largest_inflated) = match records.inflated() {
+        0 => ((bytes.len() - BatchHeader::SIZE) as u32, 0),
+        inflated => (inflated as u32, largest_record as u32),
+    };
+    Ok(Validated { batch, all_keyed, timestamps, first_record, plain_bytes, largest_inflated })
 }
 
 fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
@@ -60,13 +69,17 @@ fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
     Ok(())
 }
 
-/// The range of the timestamps, whether every record has a key, and the checksum of the first.
-fn survey(
-    header: BatchHeader<'_>,
-    records: &mut Records<'_>,
-) -> Result<(RangeInclusive<i64>, bool, u32), RecordError> {
+/// See [`Validated`].
+struct Survey {
+    timestamps: RangeInclusive<i64>,
+    all_keyed: bool,
+    first_record: u32,
+    largest_record: usize,
+}
+
+fn survey(header: BatchHeader<'_>, records: &mut Records<'_>) -> Result<Survey, RecordError> {
     let (mut expected, mut all_keyed, mut first_record) = (header.base_offset(), true, 0);
-    let (mut earliest, mut latest) = (i64::MAX, i64::MIN);
+    let (mut earliest, mut latest, mut largest_record) = (i64::MAX, i64::MIN, 0);
     while let Some(record) = records.next_record()? {
         if record.offset != expected {
             return Err(BatchError::Offsets.into());
@@ -79,6 +92,7 @@ fn survey(
             (earliest, latest) = (earliest.min(record.timestamp), latest.max(record.timestamp));
         }
         all_keyed &= record.key.is_some();
+        largest_record = largest_record.max(record.size());
     }
-    Ok((earliest..=latest, all_keyed, first_record))
+    Ok(Survey { timestamps: earliest..=latest, all_keyed, first_record, largest_record })
 }

@@ -82,7 +82,7 @@ impl Census {
                 }
                 // A copy on its way makes a partition no weaker than it was.
                 let had = partition.replicas.iter().filter(|it| it.motion != Motion::Arriving).count();
-                let min_isr = partition.least_in_sync().max(topic.config.min_in_sync);
+                let min_isr = topic.config.min_in_sync_of(partition);
                 if partition.leader.is_none() {
                     counts.offline += 1;
                 } else if has_full_leader || sound + damaged < min_isr {

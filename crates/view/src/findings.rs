@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, Duty, Event, EventKind, Image, Topic};
+use shoal_metadata::{Broker, Duty, Event, EventKind, Image};
 
 use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
 
@@ -204,12 +204,6 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Look at the disks and the network of the leaders and their followers. If one broker is to blame, stop it.",
         );
     }
-    if let Some(name) = topic_with_too_high_a_minimum(from.image) {
-        found(
-            format!("topic {name} has fewer copies than its min.insync.replicas"),
-            "It takes no writes until you lower that setting or add copies.",
-        );
-    }
 
     let wait = from.image.settings().rebuild_after.as_secs();
     let mut demoted = BTreeMap::<_, Vec<_>>::new();
@@ -349,14 +343,6 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         found(format!("{who} drained"), "Stop the process, and the cluster forgets it.");
     }
     findings
-}
-
-fn topic_with_too_high_a_minimum(image: &Image) -> Option<&str> {
-    let lacks_copies = |topic: &&Topic| {
-        let minimum = topic.config.min_in_sync;
-        minimum > 1 && topic.partitions.iter().any(|partition| partition.replicas.len() < minimum)
-    };
-    image.topics().find(lacks_copies).map(|topic| topic.name.as_str())
 }
 
 /// Those that are fenced, if a bare majority remains and has no anchors with which to survive a crash.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_metadata::{Admin, Operation};
+use shoal_metadata::{Admin, Operation, tidy_config_name, tidy_config_value};
 use shoal_wire::{ErrorCode, StrBytes};
 
 use super::{named_twice, rehearsed_if, repeated};
@@ -37,7 +37,7 @@ pub(super) fn change<'a>(
     let mut changes = BTreeMap::new();
     for change in wanted {
         let (name, value) = change?;
-        if changes.insert(name.to_string(), value).is_some() {
+        if changes.insert(tidy_config_name(name), value.as_deref().map(tidy_config_value)).is_some() {
             return Err(named_twice());
         }
     }

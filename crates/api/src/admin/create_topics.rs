@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_metadata::{Admin, Image, NewPartitions, Operation};
+use shoal_metadata::{Admin, Image, NewPartitions, Operation, tidy_config_name, tidy_config_value};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::create_topics_request::CreatableTopic;
 use shoal_wire::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
@@ -51,7 +51,10 @@ fn creation(topic: &CreatableTopic) -> Result<Admin, Failure> {
     let mut config = BTreeMap::new();
     for entry in &topic.configs {
         let missing = || Failure::new(ErrorCode::InvalidConfig, format!("{} needs a value.", entry.name));
-        config.insert(entry.name.to_string(), entry.value.as_ref().ok_or_else(missing)?.to_string());
+        config.insert(
+            tidy_config_name(&entry.name),
+            tidy_config_value(entry.value.as_ref().ok_or_else(missing)?),
+        );
     }
     Ok(Admin::CreateTopic { name: topic.name.to_string(), partitions: partitions(topic)?, config })
 }

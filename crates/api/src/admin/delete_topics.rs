@@ -62,5 +62,11 @@ fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Resu
     };
     may_delete(&topic.name)?;
     topics::refuse_internal(topic)?;
+    if !image.settings().may_delete_topics {
+        return Err(Failure::new(
+            ErrorCode::TopicDeletionDisabled,
+            "The cluster's delete.topic.enable is false.",
+        ));
+    }
     Ok(topic)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_metadata::{Admin, ListEdit};
+use shoal_metadata::{Admin, ListEdit, tidy_config_name, tidy_config_value};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
 use shoal_wire::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
@@ -54,8 +54,8 @@ fn change(resource: Resource<'_>, asked: &[AlterableConfig]) -> Result<Admin, Fa
         let edit = match (change.config_operation, value) {
             (DELETE, _) => return Ok((&change.name, None)),
             (SET, Some(value)) => return Ok((&change.name, Some(value))),
-            (APPEND, Some(items)) => ListEdit::Append(items),
-            (SUBTRACT, Some(items)) => ListEdit::Subtract(items),
+            (APPEND, Some(items)) => ListEdit::Append(tidy_config_value(&items)),
+            (SUBTRACT, Some(items)) => ListEdit::Subtract(tidy_config_value(&items)),
             _ => {
                 return Err(Failure::new(
                     ErrorCode::InvalidRequest,
@@ -66,10 +66,10 @@ fn change(resource: Resource<'_>, asked: &[AlterableConfig]) -> Result<Admin, Fa
         if !matches!(resource, Resource::Topic(_)) {
             return Err(Failure::new(
                 ErrorCode::InvalidConfig,
-                format!("{:.100} is not a list.", &*change.name),
+                format!("Only a topic's lists can be edited; set all of {:.100}.", &*change.name),
             ));
         }
-        edits.insert(change.name.to_string(), edit);
+        edits.insert(tidy_config_name(&change.name), edit);
         // It keeps the name's place, so that naming it twice is noticed.
         Ok((&change.name, None))
     });

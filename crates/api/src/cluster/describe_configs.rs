@@ -52,14 +52,13 @@ impl Handler for DescribeConfigsRequest {
 }
 
 fn describe(request: &DescribeConfigsRequest, config: Config) -> DescribeConfigsResourceResult {
-    let (value, source) = (Some(config.value.into()), config.source as i8);
-    let itself = DescribeConfigsSynonym::default().with_name(config.name.into()).with_value(value.clone());
+    let synonyms = if request.include_synonyms { synonyms(&config) } else { Vec::new() };
     DescribeConfigsResourceResult::default()
         .with_name(config.name.into())
-        .with_value(value)
+        .with_value(Some(config.value.into()))
         .with_read_only(config.source == Source::CommandLine)
-        .with_config_source(source)
-        .with_synonyms(Vec::from_iter(request.include_synonyms.then(|| itself.with_source(source))))
+        .with_config_source(config.source as i8)
+        .with_synonyms(synonyms)
         .with_documentation(request.include_documentation.then(|| config.doc.into()))
         .with_config_type(match config.kind {
             ConfigKind::Boolean => 1,
@@ -69,4 +68,18 @@ fn describe(request: &DescribeConfigsRequest, config: Config) -> DescribeConfigs
             ConfigKind::Double => 6,
             ConfigKind::List => 7,
         })
+}
+
+/// Where it is set, beginning with the place that counts.
+fn synonyms(config: &Config) -> Vec<DescribeConfigsSynonym> {
+    let is_inherited = config.source == Source::Cluster && config.cluster_default.is_some();
+    let own = (!is_inherited).then(|| (config.name, config.value.clone(), config.source));
+    let default = config.cluster_default.clone().map(|(name, value)| (name, value, Source::Cluster));
+    let synonyms = own.into_iter().chain(default).map(|(name, value, source)| {
+        DescribeConfigsSynonym::default()
+            .with_name(name.into())
+            .with_value(Some(value.into()))
+            .with_source(source as i8)
+    });
+    synonyms.collect()
 }

@@ -12,6 +12,7 @@ use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
 use uuid::Uuid;
 
+use super::MissingTopics;
 use crate::Api;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
@@ -21,7 +22,7 @@ const NOT_TOLD: i32 = i32::MIN;
 
 impl Handler for MetadataRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
         if replicas.may_be_replaced() {
             return api.connections.close(to, "this broker's peers are silent, so another may know better");
         }
@@ -59,6 +60,7 @@ impl Handler for MetadataRequest {
             Some(keys) => {
                 let create = self.allow_auto_topic_creation && image.settings().auto_create_topics;
                 writer.length(keys.len());
+                let mut notes = 0..MissingTopics::MOST_AT_ONCE;
                 for key in &keys {
                     match (
                         rights.on_topic_key(image, Operation::Describe, key).and_then(|()| key.find(image)),
@@ -71,6 +73,12 @@ impl Handler for MetadataRequest {
                             write_missing(&mut writer, key, error);
                         }
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {
+                            if Topic::is_legal_name(name)
+                                && !topics::is_internal(name)
+                                && notes.next().is_some()
+                            {
+                                api.missing_topics.note(now.at, name);
+                            }
                             write_missing(&mut writer, key, topics::missing(name));
                         }
                         (Err(error), _) => write_missing(&mut writer, key, error),

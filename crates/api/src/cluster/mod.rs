@@ -6,8 +6,10 @@ mod describe_configs;
 mod describe_log_dirs;
 mod describe_quorum;
 mod describe_topic_partitions;
+mod list_config_resources;
 mod list_partition_reassignments;
 mod metadata;
+mod missing_topics;
 
 use shoal_base::BrokerId;
 use shoal_metadata::Image;
@@ -17,6 +19,7 @@ use crate::handler::Call;
 
 pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};
+pub(crate) use missing_topics::MissingTopics;
 
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a

@@ -10,6 +10,7 @@ mod list_offsets;
 mod offset_for_leader_epoch;
 mod pace;
 mod produce;
+mod recompression;
 mod throttling;
 mod timestamps;
 
@@ -21,4 +22,6 @@ pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
+pub(crate) use recompression::Recompressing;
+pub use recompression::Recompression;
 pub(crate) use throttling::ProduceQuota;

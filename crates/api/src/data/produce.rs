@@ -15,6 +15,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::leadership::Hints;
+use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
@@ -52,11 +53,15 @@ struct Entry {
     id: Option<PartitionId>,
     sequence: Option<Sequence>,
     stage: Stage,
+    /// Of the batch as it was sent, which is what a quota was charged.
+    bytes: u32,
+    /// In its topic's codec it would be too large.
+    has_outgrown: bool,
 }
 
 enum Stage {
     Checked(Validated),
-    Appended { broker_time: bool, records: u32, bytes: u32, first_record: u32 },
+    Appended { broker_time: bool, records: u32, first_record: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
 }
@@ -95,12 +100,33 @@ impl Produce {
                 body.skip_tags()?;
                 let stage = check(records, acks, header.version, &mut allowance);
                 let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
-                request.entries.push(Entry { topic: topic.clone(), index, id: None, sequence: None, stage });
+                request.entries.push(Entry {
+                    topic: topic.clone(),
+                    index,
+                    id: None,
+                    sequence: None,
+                    stage,
+                    bytes: records.len() as u32,
+                    has_outgrown: false,
+                });
             }
             body.skip_tags()?;
         }
         body.skip_tags()?;
         Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
+    }
+
+    /// Those that may still be appended, with their places.
+    pub(super) fn batches(&self) -> impl Iterator<Item = (usize, &TopicKey, &Validated)> {
+        self.entries
+            .iter()
+            .enumerate()
+            .filter_map(|(place, entry)| Some((place, &entry.topic, entry.checked()?)))
+    }
+
+    /// Returns the bytes by which the batch has grown.
+    pub(super) fn recompress(&mut self, place: usize, target: Target) -> usize {
+        self.entries[place].recompress(target)
     }
 }
 
@@ -160,9 +186,32 @@ impl Handler for Produce {
     fn write_timeout(&self) -> Option<Duration> {
         (self.acks != 0).then_some(self.timeout)
     }
+
+    fn as_produce(&mut self) -> Option<&mut Produce> {
+        Some(self)
+    }
 }
 
 impl Entry {
+    fn checked(&self) -> Option<&Validated> {
+        if let Stage::Checked(checked) = &self.stage
+            && !self.has_outgrown
+        {
+            Some(checked)
+        } else {
+            None
+        }
+    }
+
+    fn recompress(&mut self, target: Target) -> usize {
+        let Stage::Checked(Validated { batch, .. }) = &mut self.stage else {
+            unreachable!("it has a target")
+        };
+        let recompressed = target.reach(batch);
+        self.has_outgrown = recompressed.is_none();
+        recompressed.map_or(0, |new| new.len().saturating_sub(mem::replace(batch, new).len()))
+    }
+
     fn append(
         &mut self,
         now: Now,
@@ -174,19 +223,27 @@ impl Entry {
         to.rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
+        if let Some(target) = self.checked().and_then(|it| Target::of(&it.batch, &topic.config)) {
+            self.recompress(target);
+        }
         let broker_time = topic.config.log_append_time;
-        let taken = Stage::Appended { broker_time, records: 0, bytes: 0, first_record: 0 };
-        let Validated { mut batch, all_keyed, timestamps, first_record } =
+        let taken = Stage::Appended { broker_time, records: 0, first_record: 0 };
+        let Validated { mut batch, all_keyed, timestamps, first_record, largest_inflated, .. } =
             match mem::replace(&mut self.stage, taken) {
                 Stage::Checked(validated) => validated,
                 Stage::Failed(failure) => return Err(failure),
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
-        let is_too_large = batch.len() > topic.config.max_batch_bytes;
+        let is_too_large = self.has_outgrown || batch.len() > topic.config.max_batch_bytes;
         (self.id, self.sequence) = ((!is_too_large).then_some(id), batch.header().sequence());
         let fitness = if is_too_large {
             Err(ErrorCode::MessageTooLarge.into())
+        } else if largest_inflated > topic.config.max_inflated_record_bytes {
+            let why = format!(
+                "A record decompresses to {largest_inflated} bytes; see max.decompressed.message.bytes."
+            );
+            Err(Failure::new(ErrorCode::InvalidRecord, why))
         } else if topic.config.retention.compact && !all_keyed {
             Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."))
         } else {
@@ -198,8 +255,8 @@ impl Entry {
             connections.gaps(to.connection).into_iter().for_each(|gaps| gaps.note_unfit(id, sequence));
         }
         fitness?;
-        let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
-        self.stage = Stage::Appended { broker_time, records, bytes, first_record };
+        let records = batch.header().record_count() as u32;
+        self.stage = Stage::Appended { broker_time, records, first_record };
         if let Some(sequence) = self.sequence {
             if !to.rights.is_unbound()
                 && !connections.producer_owner(to.connection).may_use(sequence.producer)
@@ -248,15 +305,15 @@ impl Api {
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
-        let Entry { id, sequence, stage, .. } = &mut entries[position];
-        let Stage::Appended { broker_time, records, bytes, first_record } = *stage else {
+        let Entry { id, sequence, stage, bytes, .. } = &mut entries[position];
+        let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
         // A batch is paid for once, however often a gap or a time-out has it sent.
         if let (Some(quota), Err(Refusal::OutOfOrderSequence) | Ok(Written { is_new: false, .. })) =
             (quota, &outcome)
         {
-            quota.refund(&mut self.connections, bytes as usize);
+            quota.refund(&mut self.connections, *bytes as usize);
         }
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
             let given_up = self.connections.given_up(waiting.to.connection);
@@ -269,7 +326,7 @@ impl Api {
                 if is_new {
                     let traffic = self.meter.at(now.unix_ms);
                     traffic.records_in += u64::from(records);
-                    traffic.bytes_in += u64::from(bytes);
+                    traffic.bytes_in += u64::from(*bytes);
                 }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }

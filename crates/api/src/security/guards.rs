@@ -82,6 +82,7 @@ on_cluster!(DescribeQuorumRequest, Describe);
 on_cluster!(ListPartitionReassignmentsRequest, Describe);
 on_cluster!(DescribeAclsRequest, Describe);
 on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
+on_cluster!(ListConfigResourcesRequest, DescribeConfigs);
 on_cluster!(UnregisterBrokerRequest, Alter);
 on_cluster!(UpdateFeaturesRequest, Alter);
 

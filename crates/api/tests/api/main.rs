@@ -3,6 +3,7 @@
 
 mod admin;
 mod cluster;
+mod compression;
 mod costs;
 mod fetch;
 mod groups;

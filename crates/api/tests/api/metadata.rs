@@ -159,3 +159,19 @@ fn any_broker_names_the_controller() {
         assert_eq!((quorum.error_code, quorum.leader_id.0, quorum.observers.len()), (0, 2, 2));
     }
 }
+
+#[test]
+fn what_has_configs_is_listed_by_kind() {
+    let mut cluster = Cluster::new(1);
+    let mut list = |version, kinds: &[i8]| {
+        let request =
+            shoal_wire::messages::ListConfigResourcesRequest::default().with_resource_types(kinds.into());
+        let answer = cluster.ask(0, version, &request);
+        let names = Vec::from_iter(answer.config_resources.iter().map(|it| it.resource_name.as_str()));
+        (answer.error_code, names.join(" "))
+    };
+    assert_eq!(list(1, &[]), (0, format!("0 1 2 {TOPIC}")));
+    assert_eq!(list(1, &[2, 32]), (0, TOPIC.into()));
+    assert_eq!(list(1, &[2, 99]), (ErrorCode::UnsupportedVersion.code(), String::new()));
+    assert_eq!(list(0, &[]), (0, String::new()));
+}

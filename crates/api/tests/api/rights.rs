@@ -49,7 +49,7 @@ fn needs(key: ApiKey) -> Vec<Right> {
         K::AlterConfigs | K::IncrementalAlterConfigs => vec![(AlterConfigs, topic), (AlterConfigs, CLUSTER)],
         K::DescribeLogDirs | K::DescribeQuorum | K::ListPartitionReassignments => vec![(Describe, CLUSTER)],
         K::DescribeAcls | K::DescribeUserScramCredentials => vec![(Describe, CLUSTER)],
-        K::DescribeClientQuotas => vec![(DescribeConfigs, CLUSTER)],
+        K::DescribeClientQuotas | K::ListConfigResources => vec![(DescribeConfigs, CLUSTER)],
         K::AlterClientQuotas => vec![(AlterConfigs, CLUSTER)],
         _ => vec![(Alter, CLUSTER)],
     }

@@ -57,6 +57,7 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
             add(&mut it.topics[0].partitions);
         })),
         ApiKey::InitProducerId => to.visit(InitProducerIdRequest::default().with_transactional_id(None)),
+        ApiKey::ListConfigResources => to.visit(ListConfigResourcesRequest::default()),
         ApiKey::DescribeTopicPartitions => {
             to.visit(of(|it: &mut DescribeTopicPartitionsRequest| add(&mut it.topics).name = topic()))
         }

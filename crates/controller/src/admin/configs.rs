@@ -15,7 +15,7 @@ pub fn topic(draft: &mut Draft, id: TopicId, changes: Changes, replace: bool) ->
     let topic = find_topic(draft.image(), id)?;
     let config = TopicConfig::parse(merge(&topic.config.given, changes, replace))?;
     check_keys_exist_in(draft.image().version, &config.given)?;
-    if config != topic.config {
+    if config.given != topic.config.given {
         let note = format!("topic {} now has {}", topic.name, in_words(&config.given));
         draft.push(Record::TopicConfigured(id, Box::new(config)));
         draft.note(note);
@@ -29,13 +29,14 @@ pub fn topic_lists(
     mut changes: Changes,
     edits: BTreeMap<String, ListEdit>,
 ) -> Answer {
-    let given = &find_topic(draft.image(), id)?.config.given;
+    let before = find_topic(draft.image(), id)?;
     for (name, edit) in edits {
         let Some(key) = TopicConfig::KEYS.iter().find(|key| key.name == name && key.kind == ConfigKind::List)
         else {
             return refuse(RefusalKind::InvalidConfig, format!("{name:.100} is not a list."));
         };
-        let list = edited(given.get(&name).map_or(key.default, String::as_str), &edit);
+        let inherited = draft.image().settings().inherited_by(&before.name, key).unwrap_or(key.default);
+        let list = edited(before.config.given.get(&name).map_or(inherited, String::as_str), &edit);
         changes.insert(name, Some(list));
     }
     topic(draft, id, changes, false)

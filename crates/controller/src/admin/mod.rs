@@ -219,8 +219,8 @@ fn find_partition(image: &Image, id: PartitionId) -> Answer<Partition> {
 /// Checks one partition's brokers as a person listed them.
 fn check_assignment(image: &Image, brokers: &[BrokerId]) -> Answer {
     let invalid = |message| refuse(RefusalKind::InvalidAssignment, message);
-    if !(1..=topics::MOST_COPIES).contains(&brokers.len()) {
-        return invalid(format!("A partition needs from 1 to {} brokers.", topics::MOST_COPIES));
+    if !(1..=Topic::MOST_COPIES).contains(&brokers.len()) {
+        return invalid(format!("A partition needs from 1 to {} brokers.", Topic::MOST_COPIES));
     }
     for (position, id) in brokers.iter().enumerate() {
         if image.broker(*id).is_none() {

@@ -19,7 +19,6 @@ const EPOCHS: Threshold<i32> =
 const VERSIONS: Threshold<u32> =
     threshold!("controller: changes before a partition's version wraps", u32::MAX, 2);
 
-pub const MOST_COPIES: usize = 16;
 /// Every broker keeps all partitions' metadata in memory.
 const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
 /// A copy takes memory even while it is empty, and this many take about 300 MB.
@@ -44,7 +43,8 @@ pub fn create(
     check_keys_exist_in(draft.image().version, &config.given)?;
     names::check_free(image, &name)?;
     let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
-    let assignment = assign(image, layout, None, partitions)?;
+    let default_copies = image.settings().default_copies_of(&name);
+    let assignment = assign(image, layout, None, partitions, default_copies)?;
 
     let id = image.next_topic_id();
     if id == TopicId(u32::MAX) {
@@ -64,7 +64,7 @@ pub fn create(
         format!("topic {name} created with {size} of {}", words::count(assignment.lists[0].len(), "copy"));
     names::take(draft, &name);
     draft.push(Record::TopicCreated { id, uuid, name });
-    if wants_default && assignment.lists[0].len() < Topic::DEFAULT_COPIES {
+    if wants_default && assignment.lists[0].len() < default_copies {
         draft.push(Record::TopicBeganNarrow(id));
     }
     if !config.given.is_empty() {
@@ -99,7 +99,7 @@ pub fn grow(
             return refuse(RefusalKind::InvalidAssignment, message);
         }
     };
-    let assignment = assign(draft.image(), layout, Some(topic), partitions)?;
+    let assignment = assign(draft.image(), layout, Some(topic), partitions, copies)?;
     let note = format!("topic {} grew to {}", topic.name, words::count(total as usize, "partition"));
     add(draft, id, assignment);
     draft.note(note);
@@ -133,12 +133,13 @@ fn assign(
     layout: &mut Option<Layout>,
     growing: Option<&Topic>,
     partitions: NewPartitions,
+    default_copies: usize,
 ) -> Answer<Assignment> {
     match partitions {
         NewPartitions::Placed { count, copies } => {
             let count = count.unwrap_or(image.settings().default_partitions);
             check_count(image, growing, count as usize)?;
-            let copies = choose_copies(image, copies)?;
+            let copies = choose_copies(image, copies, default_copies)?;
             let mut placed = layout.take().unwrap_or_else(|| Layout::of(image));
             let lists = placement::place(&mut placed, growing, count, copies);
             check_room(&placed, &lists)?;
@@ -197,7 +198,7 @@ fn check_room(layout: &Layout, lists: &[Vec<BrokerId>]) -> Answer {
 }
 
 /// Brokers that are down count, so that a topic made during an outage is whole after it.
-fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
+fn choose_copies(image: &Image, asked: Option<u16>, default: usize) -> Answer<usize> {
     let hosts = || image.brokers().filter(|broker| !broker.draining);
     if !hosts().any(|broker| broker.may(Task::StoreWrites)) {
         return refuse(
@@ -205,8 +206,8 @@ fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
             "No broker can take new partitions; add one, or free a disk.",
         );
     }
-    let most = hosts().take(MOST_COPIES).count();
-    let copies = asked.map_or(most.min(Topic::DEFAULT_COPIES), usize::from);
+    let most = hosts().take(Topic::MOST_COPIES).count();
+    let copies = asked.map_or(most.min(default), usize::from);
     if !(1..=most).contains(&copies) {
         let message =
             format!("The replication factor must be from 1 to {most} in this cluster, not {copies}.");

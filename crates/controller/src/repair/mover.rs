@@ -184,7 +184,9 @@ impl<'a> Mover<'a> {
         let partitions = image.topics().filter(|topic| topic.widens()).flat_map(Topic::partitions);
         for (id, partition) in partitions.filter(|&(id, _)| !is_pinned(&image, id)) {
             let mut group = self.layout.seats(partition.destination());
-            if group.len() < Topic::DEFAULT_COPIES
+            if image
+                .topic(id.topic)
+                .is_some_and(|it| group.len() < image.settings().default_copies_of(&it.name))
                 && partition.leader.is_some()
                 && !partition.is_moving()
                 && !self.is_saturated()

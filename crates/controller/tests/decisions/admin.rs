@@ -270,3 +270,16 @@ fn the_first_key_for_decoys_stays_and_is_no_user() {
     assert_eq!(world.image.access().decoy_key(), Some(&b"first"[..]));
     assert_eq!((world.image.access().users().count(), world.image.last_event()), (0, last_event));
 }
+
+#[test]
+fn a_missing_topic_is_named_once_and_only_so_many_in_an_hour() {
+    let mut world = World::new(3, 3);
+    world.create(1, 1);
+    let before = world.image.last_event();
+    for name in ["topic0", "tirps", "tirps"] {
+        world.send(0, Request::ReportMissingTopic(name.into()));
+    }
+    assert!(world.image.last_event() == before + 1 && world.last_event().contains("topic tirps"));
+    (0..100).for_each(|number| world.send(0, Request::ReportMissingTopic(format!("t{number}"))));
+    assert_eq!(world.image.last_event(), before + 20);
+}

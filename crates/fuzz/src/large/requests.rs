@@ -72,6 +72,9 @@ fn data(s: &Shape) -> Built {
             let topic = |name| with!(describe_topic_partitions_request::TopicRequest, name: name);
             request!(s, DescribeTopicPartitionsRequest, topics: s.names(topic))
         }
+        ApiKey::ListConfigResources => {
+            request!(s, ListConfigResourcesRequest, resource_types: s.indexes(|_| 2))
+        }
         ApiKey::InitProducerId => request!(s, InitProducerIdRequest, transactional_id: Some(s.name())),
         ApiKey::ApiVersions => request!(s, ApiVersionsRequest, client_software_name: s.name()),
         _ => return None,

@@ -7,7 +7,7 @@ use shoal_base::mark;
 use super::member::Member;
 use super::{CONSUMERS, Classic, Phase};
 use crate::context::Context;
-use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS, SESSIONS};
+use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS};
 use crate::record::Key;
 use crate::{Answer, Join, Joined, Refusal, Ticket};
 
@@ -17,7 +17,7 @@ const GATHER: Duration = Duration::from_millis(500);
 impl Classic {
     /// `None` if the member is to wait for the others.
     pub fn join(&mut self, cx: &mut Context, ticket: Ticket, join: Join) -> Result<Option<Answer>, Refusal> {
-        check(&join)?;
+        check(cx, &join)?;
         let Join { takes_id_first, can_skip_assigning, session, .. } = join;
         let (caller, protocol_type) = (join.caller.clone(), join.protocol_type.clone());
         let former_id = match &caller.instance {
@@ -142,9 +142,10 @@ impl Classic {
     }
 }
 
-fn check(join: &Join) -> Result<(), Refusal> {
+fn check(cx: &Context, join: &Join) -> Result<(), Refusal> {
     let names = join.protocols.iter().map(|(name, _)| name).chain([&join.protocol_type]);
-    if !SESSIONS.contains(&join.session) {
+    let settings = cx.world.image.settings();
+    if !(settings.shortest_session..=settings.longest_session).contains(&join.session) {
         Err(Refusal::InvalidSession)
     } else if join.protocol_type.is_empty() || join.protocols.len() > MOST_PROTOCOLS {
         Err(Refusal::NoCommonProtocol)

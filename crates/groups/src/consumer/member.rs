@@ -198,7 +198,8 @@ impl Member {
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        self.session = Session::begin(cx, CONSUMER_SESSION.get());
+        let length = cx.world.image.settings().consumer_session.unwrap_or(CONSUMER_SESSION.get());
+        self.session = Session::begin(cx, length);
     }
 
     pub fn allow_time_to_revoke(&mut self, cx: &mut Context) {

@@ -1,16 +1,22 @@
 //! Configuration as tables. One row gives a key's name, default, meaning and parser, so what is accepted,
 //! what is listed to clients and what is documented cannot drift apart.
 
+mod defaults;
 mod settings;
 mod stored;
 mod topic;
+mod typed;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::str::FromStr;
 use std::time::Duration;
 
+pub use defaults::TopicDefault;
 pub use settings::Settings;
 use shoal_base::Version;
 pub use topic::TopicConfig;
+pub use typed::{tidy_config_name, tidy_config_value};
 
 use crate::{Refusal, RefusalKind};
 
@@ -63,15 +69,31 @@ fn set_all<T>(
     let refuse = |message| Refusal::new(RefusalKind::InvalidConfig, message);
     for (name, value) in given {
         let Some(key) = keys.iter().find(|key| key.name == name) else {
-            return Err(refuse(format!("Shoal has no config named {name:.100}; leave it out.")));
+            return Err(refuse(unknown(name)));
         };
         if value.len() > LONGEST_VALUE {
             return Err(refuse(format!("{name} must be at most {LONGEST_VALUE} bytes long.")));
         }
-        (key.set)(target, value.trim())
-            .map_err(|expected| refuse(format!("{name} must be {expected}, not \"{value}\".")))?;
+        (key.set)(target, value.trim()).map_err(|expected| invalid(name, value, &expected))?;
     }
     Ok(())
+}
+
+fn invalid(name: &str, value: &str, expected: &str) -> Refusal {
+    Refusal::new(RefusalKind::InvalidConfig, format!("{name} must be {expected}, not \"{value}\"."))
+}
+
+/// Kafka's names for a topic's config and for its default are easily mixed up.
+fn unknown(name: &str) -> String {
+    match TopicDefault::ALL.iter().find(|it| it.name == name || it.config.name == name) {
+        Some(it) if it.name == name => {
+            format!("{name} is the cluster's default; a topic has {}.", it.config.name)
+        }
+        Some(it) => format!("{name} is a topic's config; the cluster's default is {}.", it.name),
+        None if TopicConfig::KEYS.iter().any(|key| key.name == name) => format!("Only a topic has {name}."),
+        None if Settings::KEYS.iter().any(|key| key.name == name) => format!("Only the cluster has {name}."),
+        None => format!("Shoal has no config named {name:.100} that can be set; leave it out."),
+    }
 }
 
 fn boolean(value: &str) -> Parsed<bool> {
@@ -79,6 +101,10 @@ fn boolean(value: &str) -> Parsed<bool> {
 }
 
 fn between(value: &str, least: u64, most: u64) -> Parsed<u64> {
+    in_range(value, least, most)
+}
+
+fn in_range<N: Copy + Display + FromStr + PartialOrd>(value: &str, least: N, most: N) -> Parsed<N> {
     let number = value.parse().ok().filter(|number| (least..=most).contains(number));
     number.ok_or_else(|| format!("a whole number from {least} to {most}"))
 }
@@ -117,10 +143,13 @@ mod tests {
 
     #[test]
     fn the_listed_defaults_are_the_real_ones() {
-        let topic = TopicConfig::parse(defaults(TopicConfig::KEYS)).unwrap();
-        assert_eq!(TopicConfig { given: BTreeMap::new(), ..topic }, TopicConfig::default());
-        let settings = Settings::parse(defaults(Settings::KEYS)).unwrap();
-        assert_eq!(Settings { given: BTreeMap::new(), ..settings }, Settings::default());
+        let mut topic = TopicConfig::parse(defaults(TopicConfig::KEYS)).unwrap();
+        topic.given.clear();
+        assert_eq!(topic, TopicConfig::default());
+        let mut settings = Settings::parse(defaults(Settings::KEYS)).unwrap();
+        settings.given.clear();
+        settings.topic_defaults.given.clear();
+        assert_eq!(settings, Settings::default());
     }
 
     #[test]
@@ -133,10 +162,36 @@ mod tests {
     }
 
     #[test]
+    fn the_finest_unit_of_a_default_counts_and_every_unit_tells_it() {
+        let parse = |given: &[(&str, &str)]| {
+            Settings::parse(
+                given.iter().map(|&(unit, value)| (format!("log.retention.{unit}"), value.into())).collect(),
+            )
+        };
+        let age = |given| parse(given).unwrap().topic_defaults.retention.max_age;
+        assert_eq!(age(&[("hours", "2")]), Some(Duration::from_hours(2)));
+        assert_eq!(age(&[("hours", "2"), ("minutes", "5")]), Some(Duration::from_mins(5)));
+        assert_eq!(age(&[("minutes", "5"), ("ms", "-1")]), None);
+        assert_eq!(age(&[("hours", "-1")]), None);
+        assert!(age(&[("hours", "9223372036854775807")]) > Some(Duration::from_hours(1 << 40)));
+        assert!(
+            parse(&[("hours", "long"), ("ms", "5")])
+                .unwrap_err()
+                .message
+                .starts_with("log.retention.hours must")
+        );
+        let ms = Settings::KEYS.iter().find(|key| key.name == "log.retention.ms").unwrap();
+        assert_eq!(parse(&[("hours", "2")]).unwrap().unless_given(ms), "7200000");
+    }
+
+    #[test]
     fn what_would_not_be_honoured_is_refused() {
         for (name, value) in [
             ("unclean.leader.election.enable", "true"),
-            ("compression.type", "zstd"),
+            ("compression.type", "brotli"),
+            ("compression.gzip.level", "0"),
+            ("local.retention.ms", "1000"),
+            ("errors.deadletterqueue.group.enable", "true"),
             ("remote.storage.enable", "true"),
             ("retention.ms", "-2"),
             ("min.insync.replicas", "0"),

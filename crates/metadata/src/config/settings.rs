@@ -6,13 +6,18 @@ use std::time::Duration;
 use shoal_base::Retention;
 
 use super::ConfigKind::{Boolean, Int, Long};
-use super::{ConfigKey, at_least, between, boolean, limit, millis, set_all};
+use super::{
+    ConfigKey, Parsed, TopicConfig, TopicDefault, at_least, between, boolean, defaults, invalid, limit,
+    millis, set_all,
+};
 use crate::{Refusal, Topic};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// What the operator set. The other fields follow from it, as [`Settings::KEYS`] describes.
     pub given: BTreeMap<String, String>,
+    /// The config of a topic that has none of its own. What is given in it has the names of a topic's configs.
+    pub topic_defaults: TopicConfig,
     pub writes_need_controller: bool,
     pub rack_shortcut: bool,
     pub rack_silence: Duration,
@@ -32,6 +37,13 @@ pub struct Settings {
     pub auto_create_topics: bool,
     pub reuse_held_names: bool,
     pub default_partitions: u32,
+    pub default_copies: usize,
+    pub may_delete_topics: bool,
+    /// What a member of a classic group may ask for.
+    pub shortest_session: Duration,
+    pub longest_session: Duration,
+    /// Of a member in the newer protocol. `None` while it is the default, which the simulator may shorten.
+    pub consumer_session: Option<Duration>,
     pub offsets_retention: Duration,
     pub retention_grace: Option<Duration>,
     pub longest_gathering: Duration,
@@ -45,6 +57,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             given: BTreeMap::new(),
+            topic_defaults: TopicConfig::default(),
             writes_need_controller: false,
             rack_shortcut: true,
             rack_silence: Duration::from_millis(200),
@@ -64,6 +77,11 @@ impl Default for Settings {
             auto_create_topics: false,
             reuse_held_names: false,
             default_partitions: 1,
+            default_copies: Topic::DEFAULT_COPIES,
+            may_delete_topics: true,
+            shortest_session: Duration::from_secs(6),
+            longest_session: Duration::from_mins(30),
+            consumer_session: None,
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
             longest_gathering: Duration::from_millis(1),
@@ -79,10 +97,50 @@ impl Settings {
     pub fn parse(given: BTreeMap<String, String>) -> Result<Self, Refusal> {
         let mut settings = Self::default();
         set_all(&mut settings, Self::KEYS, &given)?;
-        Ok(Self { given, ..settings })
+        if settings.longest_session < settings.shortest_session {
+            let (least, most) = (settings.shortest_session.as_millis(), settings.longest_session.as_millis());
+            let expected = format!("at least group.min.session.timeout.ms, which is {least}");
+            return Err(invalid("group.max.session.timeout.ms", &most.to_string(), &expected));
+        }
+        Ok(Self { topic_defaults: defaults::parse(&given)?, given, ..settings })
     }
 
-    pub const KEYS: &[ConfigKey<Self>] = &[
+    /// The value of a key that is not given itself. It may have been in another unit.
+    pub fn unless_given(&self, key: &ConfigKey<Self>) -> String {
+        let default = TopicDefault::ALL.iter().find(|default| default.name == key.name);
+        default.and_then(|default| default.inherited(self)).unwrap_or_else(|| key.default.to_owned())
+    }
+
+    /// What a topic's config is while the topic has none of its own.
+    pub fn inherited_by(&self, topic: &str, key: &ConfigKey<TopicConfig>) -> Option<&str> {
+        self.defaults_of(topic)?.given.get(key.name).map(String::as_str)
+    }
+
+    /// The brokers' own topic inherits nothing: a default that suits an application's records must not cost groups their offsets.
+    pub(crate) fn defaults_of(&self, topic: &str) -> Option<&TopicConfig> {
+        (topic != Topic::OF_GROUPS).then_some(&self.topic_defaults)
+    }
+
+    /// For a topic that is created without a count, where the cluster has that many brokers.
+    pub fn default_copies_of(&self, topic: &str) -> usize {
+        self.defaults_of(topic).map_or(Topic::DEFAULT_COPIES, |_| self.default_copies)
+    }
+
+    /// The cluster's own, and then the defaults for topics.
+    pub const KEYS: &[ConfigKey<Self>] = &{
+        let mut keys = [const { TopicDefault::ALL[0].key() }; Self::OWN_KEYS.len() + TopicDefault::ALL.len()];
+        let mut place = 0;
+        while place < keys.len() {
+            keys[place] = match place.checked_sub(Self::OWN_KEYS.len()) {
+                None => ConfigKey { ..Self::OWN_KEYS[place] },
+                Some(default) => TopicDefault::ALL[default].key(),
+            };
+            place += 1;
+        }
+        keys
+    };
+
+    const OWN_KEYS: &[ConfigKey<Self>] = &[
         // Gains topics that nobody has to create first; no gain was measured. It is off, so that a mistyped
         // name makes no topic. Turn it on for applications that count on creation on first use. No journal
         // entry treats of it or records the choice; docs/compatibility.md describes it.
@@ -112,6 +170,47 @@ impl Settings {
             set: |settings, value| {
                 between(value, 1, Topic::MOST_PARTITIONS.into())
                     .map(|count| settings.default_partitions = count as u32)
+            },
+        },
+        ConfigKey {
+            name: "default.replication.factor",
+            kind: Int,
+            default: "3",
+            doc: "The copies of a topic that is created without a count. In a smaller cluster it gains them as brokers join.",
+            set: |settings, value| {
+                between(value, 1, Topic::MOST_COPIES as u64)
+                    .map(|count| settings.default_copies = count as usize)
+            },
+        },
+        ConfigKey {
+            name: "delete.topic.enable",
+            kind: Boolean,
+            default: "true",
+            doc: "Let topics be deleted.",
+            set: |settings, value| boolean(value).map(|on| settings.may_delete_topics = on),
+        },
+        ConfigKey {
+            name: "group.min.session.timeout.ms",
+            kind: Int,
+            default: "6000",
+            doc: "The shortest session.timeout.ms that a member of a classic group may ask for.",
+            set: |settings, value| session(value, 0).map(|time| settings.shortest_session = time),
+        },
+        ConfigKey {
+            name: "group.max.session.timeout.ms",
+            kind: Int,
+            default: "1800000",
+            doc: "The longest session.timeout.ms that a member of a classic group may ask for.",
+            set: |settings, value| session(value, 1).map(|time| settings.longest_session = time),
+        },
+        ConfigKey {
+            name: "group.consumer.session.timeout.ms",
+            kind: Int,
+            default: "45000",
+            doc: "How long a member with group.protocol=consumer may be silent. Its heartbeats are 3 s apart.",
+            set: |settings, value| {
+                session(value, 6000)
+                    .map(|time| settings.consumer_session = (value != "45000").then_some(time))
             },
         },
         ConfigKey {
@@ -331,4 +430,9 @@ impl Settings {
             set: |settings, value| boolean(value).map(|on| settings.writes_need_controller = on),
         },
     ];
+}
+
+/// Kafka takes 0 for "no lower limit", but a session of no time would end as it began.
+fn session(value: &str, least_ms: u64) -> Parsed<Duration> {
+    between(value, least_ms, i32::MAX as u64).map(|ms| Duration::from_millis(ms.max(1)))
 }

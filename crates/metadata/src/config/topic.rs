@@ -4,25 +4,34 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::Retention;
+use shoal_records::{Codec, Compression};
 
 use super::ConfigKind::{Boolean, Double, Int, List, Long, Text};
-use super::{ConfigKey, Parsed, at_least, between, boolean, limit, millis, one_of, set_all};
-use crate::Refusal;
+use super::{ConfigKey, Parsed, at_least, between, boolean, in_range, limit, millis, one_of, set_all};
+use crate::{Motion, Partition, Refusal};
 
 const FOREVER: &str = "9223372036854775807";
 /// A batch must fit in a frame between brokers, with room to spare.
 const LARGEST_BATCH: u64 = 100 << 20;
+const LARGEST_JAVA_ARRAY: u32 = 2_147_483_639;
+const NO_TIERS: &str = "Shoal has no tiered storage";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicConfig {
-    /// What the user set. The other fields follow from it, as [`TopicConfig::KEYS`] describes.
+    /// What the user set. The other fields follow from it and from the cluster's defaults, as [`TopicConfig::KEYS`] describes.
     pub given: BTreeMap<String, String>,
     pub retention: Retention,
     pub max_batch_bytes: usize,
+    /// Of one record of a compressed batch.
+    pub max_inflated_record_bytes: u32,
+    /// `None` keeps the producer's.
+    pub(super) codec: Option<Codec>,
+    pub(super) gzip_level: Option<i32>,
+    pub(super) zstd_level: i32,
     pub log_append_time: bool,
     /// How far a producer's timestamp may lie in the past. The limit for the future is part of `retention`.
     pub timestamp_lag: Duration,
-    /// Can raise a partition's `least_in_sync`, never lower it.
+    /// See [`Self::min_in_sync_of`].
     pub min_in_sync: usize,
     /// An operator has given up the records that no replica can read, leaving out any that is down and being replaced.
     pub skips_unreadable: bool,
@@ -34,6 +43,10 @@ impl Default for TopicConfig {
             given: BTreeMap::new(),
             retention: Retention::default(),
             max_batch_bytes: 1_048_588,
+            max_inflated_record_bytes: LARGEST_JAVA_ARRAY,
+            codec: None,
+            gzip_level: None,
+            zstd_level: 3,
             log_append_time: false,
             timestamp_lag: Duration::from_millis(i64::MAX as u64),
             min_in_sync: 1,
@@ -49,6 +62,46 @@ impl TopicConfig {
         Ok(Self { given, ..config })
     }
 
+    /// This, with the cluster's defaults for all that was not given.
+    pub(crate) fn over(&self, defaults: &Self) -> Self {
+        let mut config = Self { given: self.given.clone(), ..*defaults };
+        for (name, value) in &self.given {
+            if let Some(key) = Self::KEYS.iter().find(|key| key.name == name) {
+                (key.set)(&mut config, value.trim()).expect("it has been parsed before");
+            }
+        }
+        config
+    }
+
+    /// The fewest in-sync replicas that take a write. As in Kafka, no more are asked for than the partition has copies.
+    pub fn min_in_sync_of(&self, partition: &Partition) -> usize {
+        let copies = partition.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count();
+        self.min_in_sync.min(copies).max(partition.least_in_sync())
+    }
+
+    /// What a batch of another codec is turned into. `None` if batches are stored as they were sent.
+    pub fn compression(&self) -> Option<Compression> {
+        let level = match self.codec? {
+            Codec::Gzip => self.gzip_level,
+            Codec::Zstd => Some(self.zstd_level),
+            _ => None,
+        };
+        Some(Compression { codec: self.codec?, level })
+    }
+
+    fn set_codec(&mut self, name: &str) -> Parsed<()> {
+        self.codec = match name {
+            "producer" => None,
+            "uncompressed" => Some(Codec::None),
+            "gzip" => Some(Codec::Gzip),
+            "snappy" => Some(Codec::Snappy),
+            "lz4" => Some(Codec::Lz4),
+            "zstd" => Some(Codec::Zstd),
+            _ => return Err("producer, uncompressed, gzip, snappy, lz4 or zstd".to_owned()),
+        };
+        Ok(())
+    }
+
     fn set_cleanup_policy(&mut self, list: &str) -> Parsed<()> {
         (self.retention.delete, self.retention.compact) = (false, false);
         for policy in list.split(',').map(str::trim).filter(|policy| !policy.is_empty()) {
@@ -61,7 +114,7 @@ impl TopicConfig {
         Ok(())
     }
 
-    /// Keys that say "no effect" are accepted because common tools send them and no record depends on them.
+    /// Keys that say "no effect" are hints to Kafka's storage, on which no record depends.
     pub const KEYS: &[ConfigKey<Self>] = &[
         ConfigKey {
             name: "cleanup.policy",
@@ -128,9 +181,20 @@ impl TopicConfig {
             name: "max.message.bytes",
             kind: Int,
             default: "1048588",
-            doc: "The largest record batch that is accepted, after compression.",
+            doc: "The largest record batch that is accepted, after compression. None over 100 MiB is.",
             set: |config, value| {
-                between(value, 0, LARGEST_BATCH).map(|bytes| config.max_batch_bytes = bytes as usize)
+                between(value, 0, i32::MAX as u64)
+                    .map(|bytes| config.max_batch_bytes = bytes.min(LARGEST_BATCH) as usize)
+            },
+        },
+        ConfigKey {
+            name: "max.decompressed.message.bytes",
+            kind: Int,
+            default: "2147483639",
+            doc: "The largest record that a compressed batch may hold. No batch may decompress to over 64 MiB.",
+            set: |config, value| {
+                between(value, 1, LARGEST_JAVA_ARRAY.into())
+                    .map(|bytes| config.max_inflated_record_bytes = bytes as u32)
             },
         },
         ConfigKey {
@@ -148,7 +212,7 @@ impl TopicConfig {
             kind: Int,
             default: "1",
             doc: "The fewest in-sync replicas that take a write. A partition with more than one copy needs two, \
-                  even where this says 1.",
+                  even where this says 1, and one with fewer copies than this needs all.",
             set: |config, value| between(value, 1, i16::MAX as u64).map(|n| config.min_in_sync = n as usize),
         },
         // This cannot be turned on, and no gain was measured. It would gain a leader when no replica is known
@@ -160,7 +224,7 @@ impl TopicConfig {
             kind: Boolean,
             default: "false",
             doc: "Only false: a replica that may lack acknowledged writes is never elected unasked.",
-            set: |_, value| only_false(value),
+            set: |_, value| only(value, "false", "such an election can lose acknowledged writes"),
         },
         // Gains new copies, and writes that wait for one, past a record that no replica can read; no gain was
         // measured. It is off because it gives that record up for good, and reads that fail for a quarter of
@@ -174,28 +238,84 @@ impl TopicConfig {
                   copies then skip them without an error.",
             set: |config, value| boolean(value).map(|skips| config.skips_unreadable = skips),
         },
-        // This cannot be turned on, since tiered storage was not built. So no gain was measured, and no
-        // journal entry treats of it.
+        // These take only their defaults, since their features were not built. See journal/kafkas-configs.md.
         ConfigKey {
             name: "remote.storage.enable",
             kind: Boolean,
             default: "false",
             doc: "Only false: there is no tiered storage.",
-            set: |_, value| only_false(value),
+            set: |_, value| only(value, "false", NO_TIERS),
         },
+        ConfigKey {
+            name: "local.retention.ms",
+            kind: Long,
+            default: "-2",
+            doc: "Only -2: there is no tiered storage.",
+            set: |_, value| only(value, "-2", NO_TIERS),
+        },
+        ConfigKey {
+            name: "local.retention.bytes",
+            kind: Long,
+            default: "-2",
+            doc: "Only -2: there is no tiered storage.",
+            set: |_, value| only(value, "-2", NO_TIERS),
+        },
+        ConfigKey {
+            name: "remote.copy.lag.ms",
+            kind: Long,
+            default: "0",
+            doc: "Only 0: there is no tiered storage.",
+            set: |_, value| only(value, "0", NO_TIERS),
+        },
+        ConfigKey {
+            name: "remote.copy.lag.bytes",
+            kind: Long,
+            default: "-1",
+            doc: "Only -1: there is no tiered storage.",
+            set: |_, value| only(value, "-1", NO_TIERS),
+        },
+        ConfigKey {
+            name: "errors.deadletterqueue.group.enable",
+            kind: Boolean,
+            default: "false",
+            doc: "Only false: there are no share groups.",
+            set: |_, value| only(value, "false", "Shoal has no share groups"),
+        },
+        // A codec gains disk and network where producers do not compress. It is off (producer), as in Kafka, since the leader
+        // then compresses every such batch. Set it if the producers cannot be changed. See journal/recompression.md.
         ConfigKey {
             name: "compression.type",
             kind: Text,
             default: "producer",
-            doc: "Only producer: batches are stored as they were sent.",
-            set: |_, value| one_of(value, &["producer"]),
+            doc: "The codec in which batches are stored: uncompressed, gzip, snappy, lz4, zstd, or the producer's.",
+            set: Self::set_codec,
         },
+        ConfigKey {
+            name: "compression.gzip.level",
+            kind: Int,
+            default: "-1",
+            doc: "How hard the leader tries when it compresses with gzip, from 1 to 9. With -1 that is 6.",
+            set: |config, value| {
+                let level =
+                    (value != "-1").then(|| in_range(value, 1, 9).map_err(|number| number + ", or -1"));
+                level.transpose().map(|level| config.gzip_level = level)
+            },
+        },
+        ConfigKey {
+            name: "compression.zstd.level",
+            kind: Int,
+            default: "3",
+            doc: "How hard the leader tries when it compresses with zstd, up to 22.",
+            set: |config, value| in_range(value, -131_072, 22).map(|level| config.zstd_level = level),
+        },
+        // A deadline gains the erasure of replaced values by a known time. It is off, as in Kafka, since each pass that it
+        // forces copies the whole log. Set it where a law or a contract names such a time. See journal/kafkas-configs.md.
         ConfigKey {
             name: "max.compaction.lag.ms",
             kind: Long,
             default: FOREVER,
-            doc: "Only the default: compaction has no deadline.",
-            set: |_, value| one_of(value, &[FOREVER]),
+            doc: "How long a record may wait for compaction. min.compaction.lag.ms comes first.",
+            set: |config, value| millis(value, 1).map(|lag| config.retention.longest_compaction_lag = lag),
         },
         // A limit gains the refusal of records that are dated too far back, which retention would soon
         // delete; no gain was measured. It is off, as in Kafka, and a limit refuses backfills too. Set it
@@ -240,6 +360,48 @@ impl TopicConfig {
             },
         },
         ConfigKey {
+            name: "compression.lz4.level",
+            kind: Int,
+            default: "9",
+            doc: "No effect: LZ4 is always written in its fast mode, as Kafka does by default.",
+            set: |_, value| between(value, 1, 17).map(drop),
+        },
+        ConfigKey {
+            name: "segment.jitter.ms",
+            kind: Long,
+            default: "0",
+            doc: "No effect: segments are closed by segment.ms alone.",
+            set: |_, value| at_least(value, 0).map(drop),
+        },
+        ConfigKey {
+            name: "index.interval.bytes",
+            kind: Int,
+            default: "4096",
+            doc: "No effect: the broker chooses how dense an index is.",
+            set: |_, value| at_least(value, 0).map(drop),
+        },
+        ConfigKey {
+            name: "preallocate",
+            kind: Boolean,
+            default: "false",
+            doc: "No effect: the broker chooses how to allocate its files.",
+            set: |_, value| boolean(value).map(drop),
+        },
+        ConfigKey {
+            name: "remote.log.copy.disable",
+            kind: Boolean,
+            default: "false",
+            doc: "No effect: nothing is copied to tiered storage.",
+            set: |_, value| boolean(value).map(drop),
+        },
+        ConfigKey {
+            name: "remote.log.delete.on.disable",
+            kind: Boolean,
+            default: "false",
+            doc: "No effect: nothing lies in tiered storage.",
+            set: |_, value| boolean(value).map(drop),
+        },
+        ConfigKey {
             name: "segment.index.bytes",
             kind: Int,
             default: "10485760",
@@ -270,6 +432,6 @@ impl TopicConfig {
     ];
 }
 
-fn only_false(value: &str) -> Parsed<()> {
-    if boolean(value) == Ok(false) { Ok(()) } else { Err("false".to_owned()) }
+fn only(value: &str, default: &str, why: &str) -> Parsed<()> {
+    if value.eq_ignore_ascii_case(default) { Ok(()) } else { Err(format!("{default} ({why})")) }
 }

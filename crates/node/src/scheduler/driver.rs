@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_api::{ConnectionId, Request};
+use shoal_api::{ConnectionId, Recompression, Request};
 use shoal_base::Moment;
 
 /// The driver's own part of a connection. The scheduler keeps it, and so sees every change to it.
@@ -32,6 +32,8 @@ pub enum Incoming {
     Request(Request),
     /// A frame that would take too long to parse on the data thread.
     Costly(Bytes),
+    /// A write that would take too long to recompress there.
+    Unconverted(Box<(Request, Recompression)>),
 }
 
 impl Incoming {
@@ -39,6 +41,7 @@ impl Incoming {
         match self {
             Self::Request(request) => request.pipelines() && !request.is_awaited_write(),
             Self::Costly(frame) => Request::is_unawaited_write(frame),
+            Self::Unconverted(write) => !write.0.is_awaited_write(),
         }
     }
 
@@ -46,6 +49,7 @@ impl Incoming {
         match self {
             Self::Request(request) => request.memory(),
             Self::Costly(frame) => frame.len(),
+            Self::Unconverted(write) => write.0.memory(),
         }
     }
 }
@@ -64,6 +68,8 @@ pub trait Driver<S> {
     fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
     /// The oldest request that has been read whole.
     fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
+    /// See [`DataPlane::recompression`](crate::DataPlane::recompression).
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
     /// See [`DataPlane::delay`](crate::DataPlane::delay).
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration;
     /// Does the request's work at once, so that its time is charged to the right tenant.

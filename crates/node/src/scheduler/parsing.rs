@@ -1,11 +1,10 @@
-//! The queue for the few threads that parse what is too costly for the data thread.
+//! The queue for the few threads that parse or recompress what is too costly for the data thread.
 //!
 //! However many clients send such requests, they take only those threads. No tenant gets the last of them, so one tenant
 //! alone keeps no other waiting. A connection that closes takes its waiting request along.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use shoal_api::{ConnectionId, Malformed, Request};
 use shoal_base::{Moment, mark};
 
@@ -17,7 +16,7 @@ use super::{Incoming, Scheduler, Socket};
 pub struct ParseJob {
     id: ConnectionId,
     tenant: TenantId,
-    frame: Bytes,
+    work: Incoming,
 }
 
 pub struct Parsed {
@@ -29,7 +28,13 @@ pub struct Parsed {
 impl ParseJob {
     /// For any thread. See [`Request::parse_until`].
     pub fn run(self, is_overdue: &dyn Fn() -> bool) -> Parsed {
-        Parsed { id: self.id, tenant: self.tenant, request: Request::parse_until(self.frame, is_overdue) }
+        let mut request = match self.work {
+            Incoming::Costly(frame) => Request::parse_until(frame, is_overdue),
+            Incoming::Unconverted(write) => Ok(write.1.run(write.0)),
+            Incoming::Request(_) => unreachable!("it needs no parser"),
+        };
+        request.iter_mut().for_each(|request| request.was_costly = true);
+        Parsed { id: self.id, tenant: self.tenant, request }
     }
 }
 
@@ -42,11 +47,11 @@ impl<S: Socket> Scheduler<S> {
         mark!("node: a costly request waits for a parser", if self.queues[Resource::Parser].len() > 1);
         let Key { tenant, slot } = self.dequeue(now, Resource::Parser)?;
         let connection = &mut self.connections[slot];
-        let Some(Ok(Incoming::Costly(frame))) = connection.next.take() else {
-            unreachable!("only a costly frame waits for a parser")
+        let Some(Ok(work)) = connection.next.take() else {
+            unreachable!("only a request waits for a parser")
         };
-        connection.state = State::Parsing { bytes: frame.len() };
-        let job = ParseJob { id: connection.id, tenant, frame };
+        connection.state = State::Parsing { bytes: work.memory() };
+        let job = ParseJob { id: connection.id, tenant, work };
         self.count_parsers(tenant, 1);
         Some(job)
     }

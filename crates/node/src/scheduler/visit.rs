@@ -119,6 +119,10 @@ impl<S: Socket> Scheduler<S> {
                 .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
             {
                 Some(Incoming::Request(mut request)) => {
+                    if let Some(work) = driver.recompression(connection.id, &mut request) {
+                        connection.next = Some(Ok(Incoming::Unconverted(Box::new((request, work)))));
+                        continue;
+                    }
                     request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
                     request.may_be_given_up = (request.requires_echo() || request.deletes_offsets())
                         && connection.presence.is_in_doubt(now, &connection.socket);

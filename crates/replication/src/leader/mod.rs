@@ -141,7 +141,7 @@ impl Leader {
             cx.store.touch(self.id);
         }
         self.safe_isr = partition.least_in_sync();
-        self.min_isr = self.safe_isr.max(config.min_in_sync);
+        self.min_isr = config.min_in_sync_of(partition);
 
         let log = cx.log(self.id);
         let mut before = std::mem::take(&mut self.followers);

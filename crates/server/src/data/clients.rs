@@ -9,8 +9,8 @@ use mio::Registry;
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, Now};
 use shoal_node::{
-    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Parsed, Request,
-    Scheduler, Socket, Tenant,
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Parsed, Recompression,
+    Request, Scheduler, Socket, Tenant,
 };
 
 use super::client::Client;
@@ -39,6 +39,7 @@ impl Limits {
 pub trait Plane {
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
 }
 
 impl Plane for DataPlane {
@@ -48,6 +49,10 @@ impl Plane for DataPlane {
 
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
         DataPlane::delay(self, now, id, request)
+    }
+
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
+        DataPlane::recompression(self, id, request)
     }
 }
 
@@ -261,6 +266,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         let connection = client.connection.get_mut().expect("nothing is taken from a lent socket");
         let was_costly = connection.has_request() && mem::take(&mut client.was_costly);
         connection.take(is_stranger, was_costly)
+    }
+
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
+        self.plane.recompression(id, request)
     }
 
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {

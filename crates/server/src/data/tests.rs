@@ -43,6 +43,10 @@ impl Plane for Vec<DataInput> {
         self.push(input);
     }
 
+    fn recompression(&mut self, _: ConnectionId, _: &mut Request) -> Option<shoal_node::Recompression> {
+        None
+    }
+
     fn delay(&mut self, _: Moment, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
     }

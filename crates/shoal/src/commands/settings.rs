@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use console::style;
 use shoal_client::{Client, Scope, Setting};
+use shoal_metadata::{tidy_config_name, tidy_config_value};
 
 use crate::print::Table;
 
@@ -40,11 +41,16 @@ pub struct Changes(Vec<(String, Option<String>)>);
 
 impl Changes {
     pub fn setting(settings: Vec<(String, String)>) -> Self {
-        Self(settings.into_iter().map(|(name, value)| (name, Some(value))).collect())
+        Self(
+            settings
+                .into_iter()
+                .map(|(name, value)| (tidy_config_name(&name), Some(tidy_config_value(&value))))
+                .collect(),
+        )
     }
 
     pub fn unsetting(names: Vec<String>) -> Self {
-        Self(names.into_iter().map(|name| (name, None)).collect())
+        Self(names.into_iter().map(|name| (tidy_config_name(&name), None)).collect())
     }
 
     /// As in Kafka, a broker agrees to unset any name at all. So a mistyped one must be caught here.

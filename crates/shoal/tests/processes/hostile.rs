@@ -318,8 +318,7 @@ fn try_write(link: &mut TcpStream, Write { batch, client_id, timeout_ms, acks }:
     if *acks == 0 {
         return link.write_all(&frame(&request, 9, client_id)).map(|()| 0);
     }
-    call(link, &request, 9, client_id)
-        .map(|answer| answer.responses[0].partition_responses[0].error_code)
+    call(link, &request, 9, client_id).map(|answer| answer.responses[0].partition_responses[0].error_code)
 }
 
 /// Hangs up on a write that is held back, and only then returns -1: a closed connection would spend a retry too.

@@ -10,6 +10,7 @@ mod certificates;
 mod clients;
 mod commands;
 mod commits;
+mod configs;
 mod costs;
 mod demo;
 mod differential;

@@ -162,6 +162,9 @@ pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
         let minimum = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5]).min(copies);
         config.push(("min.insync.replicas", minimum.to_string()));
     }
+    if dice.chance(0.15) {
+        config.push(("compression.type", dice.pick(super::settings::CODECS).to_owned()));
+    }
     // No run lasts an hour, so most topics must keep every record, however the wall clocks jump.
     let longer_than_any_run = dice.pick(&[-1, 3_600_000, 3_600_000, 604_800_000]);
     let max_age_ms = if dice.chance(0.12) { dice.scale(200, 8000) as i64 } else { longer_than_any_run };

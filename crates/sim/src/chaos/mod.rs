@@ -123,7 +123,6 @@ async fn storm(sim: Sim) {
     address_trouble.into_iter().for_each(|task| sim.cancel(task));
     sim.grow_disks();
     sim.heal();
-    sim.spawn(async |sim| keep_minimums_within_reach(&sim).await);
     sim.spawn(async |sim| lift_quotas(&sim).await);
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
@@ -165,24 +164,5 @@ async fn lift_quotas(sim: &Sim) {
             }
         }
         sim.sleep(secs(1)).await;
-    }
-}
-
-/// A partition with fewer copies than its topic's minimum takes no writes, until the operator notices. Only a minimum
-/// that the operator has changed is lowered, since this would otherwise hide a copy that the brokers have dropped.
-async fn keep_minimums_within_reach(sim: &Sim) {
-    loop {
-        for topic in sim.image().topics() {
-            let copies = topic.partitions.iter().map(|partition| partition.destination().count()).min();
-            let was_changed =
-                |of| sim.world().checks.ledger.terms.may_have_changed(of, "min.insync.replicas");
-            if let Some(copies) = copies.filter(|&copies| copies < topic.config.min_in_sync)
-                && (was_changed(Some(&topic.name)) || was_changed(None))
-            {
-                let lowered = [("min.insync.replicas", Some(copies.to_string()))];
-                _ = sim.configure_at(sim.any_broker(), Some(&topic.name), &lowered).await;
-            }
-        }
-        sim.sleep(ms(500)).await;
     }
 }

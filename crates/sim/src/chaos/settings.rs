@@ -3,13 +3,15 @@
 //! The names come from the tables that the brokers and the documents go by, and a test fails for one that has no
 //! values here. A value is left out only if it makes brokers refuse our clients for good, as it would be meant to.
 
-use shoal_metadata::{ConfigKey, ConfigKind};
+use shoal_metadata::{ConfigKey, ConfigKind, TopicDefault};
 
 use crate::Dice;
 
 const HOUR_MS: u64 = 3_600_000;
 /// Longer ago than any backfill, by any wrong clock.
 const YEAR_MS: u64 = 365 * 24 * HOUR_MS;
+
+pub const CODECS: &[&str] = &["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"];
 
 /// The configs that say what may be deleted. Each comes with a value that lets much go, and one that lets little.
 pub const HARSH_AND_LENIENT: &[(&str, &str, &str)] = &[
@@ -33,7 +35,9 @@ pub fn draw_changes<T>(
 }
 
 fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
-    let number = match key.name {
+    let default = TopicDefault::ALL.iter().find(|default| default.name == key.name);
+    let number = match default.map_or(key.name, |default| default.config.name) {
+        "compression.type" => return Some(dice.pick(CODECS).to_owned()),
         "cleanup.policy" => return Some(dice.pick(&["delete", "compact", "compact,delete", ""]).to_owned()),
         "message.timestamp.type" => return Some(dice.pick(&["CreateTime", "LogAppendTime"]).to_owned()),
         "min.cleanable.dirty.ratio" => return Some("0.1".to_owned()),
@@ -41,10 +45,15 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
             return Some("*".to_owned());
         }
         // These take no other.
-        "compression.type"
-        | "max.compaction.lag.ms"
+        "local.retention.ms"
+        | "local.retention.bytes"
+        | "remote.copy.lag.ms"
+        | "remote.copy.lag.bytes"
+        | "errors.deadletterqueue.group.enable"
         | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
+        // Any other would refuse our operator for good.
+        "delete.topic.enable" => return Some(key.default.to_owned()),
         // Overrides, which void a promise.
         "unclean.record.skip.enable" | "unclean.topic.recreation.enable" => {
             return Some(key.default.to_owned());
@@ -62,14 +71,20 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         }
         "retention.bytes" => dice.scale(1, 32_000) - 1,
         "segment.bytes" => dice.scale(1024, 32_768),
-        "segment.ms" => dice.scale(1, 4000),
-        "max.message.bytes" => dice.scale(20_000, 100 << 20),
+        "segment.ms" | "max.compaction.lag.ms" => dice.scale(1, 4000),
+        "max.message.bytes" | "max.decompressed.message.bytes" => dice.scale(20_000, 100 << 20),
         "min.insync.replicas" => dice.between(1, 4),
         "message.timestamp.before.max.ms" => YEAR_MS,
         "message.timestamp.after.max.ms" => dice.scale(10_000, YEAR_MS),
+        "compression.gzip.level" | "compression.lz4.level" | "compression.zstd.level" => dice.between(1, 9),
+        "segment.jitter.ms" | "index.interval.bytes" => dice.scale(1, 1000),
         "flush.messages" | "flush.ms" | "segment.index.bytes" | "file.delete.delay.ms" => dice.scale(4, 1000),
 
         "num.partitions" => dice.between(1, 4),
+        "default.replication.factor" => dice.between(2, 4),
+        "group.min.session.timeout.ms" => dice.between(0, 6000),
+        "group.max.session.timeout.ms" => dice.between(HOUR_MS / 2, HOUR_MS),
+        "group.consumer.session.timeout.ms" => dice.between(6000, 45_000),
         "offsets.retention.minutes" => dice.scale(1, 4),
         "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),

@@ -50,9 +50,9 @@ impl World {
                 let key = (id, partition.epoch, follower);
                 let since = before.get(&key).copied().unwrap_or(self.now);
                 self.checks.liveness.cuts.cut_off.insert(key, since);
-                let minimum = image.topic(id.topic).map_or(0, |topic| topic.config.min_in_sync);
+                let minimum = image.topic(id.topic).map_or(0, |topic| topic.config.min_in_sync_of(partition));
                 if self.now - since > NEW_LEADER_WITHIN
-                    && self.sound_replicas(partition) >= minimum.max(partition.least_in_sync())
+                    && self.sound_replicas(partition) >= minimum
                     && self.has_steady_majority()
                 {
                     let state = describe(partition);

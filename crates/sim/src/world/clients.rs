@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
 use shoal_node::{
-    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, ParseJob, Request,
-    Scheduler, Tenant,
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, ParseJob, Recompression,
+    Request, Scheduler, Tenant,
 };
 
 use super::{Plane, Socket, World};
@@ -156,6 +156,10 @@ impl Driver<Port> for Visitor<'_> {
             let request = if is_stranger { Request::parse_login(frame) } else { Request::parse(frame) };
             Incoming::Request(request.map_err(io::Error::other)?)
         }))
+    }
+
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
+        self.plane.recompression(id, request)
     }
 
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {

@@ -66,6 +66,25 @@ fn replicas_that_are_cut_off_together_delete_nothing_and_catch_up_on_what_is_sti
     }
 }
 
+/// The last step shows that they would have gone by the old default.
+#[test]
+fn nor_by_a_default_that_was_lengthened_meanwhile() {
+    apart(async |sim| {
+        sim.configure_cluster(&setting("log.retention.ms", "8000")).await;
+        let partition = sim.create_partition_with("t", &[A, B], &[]).await;
+        sim.producer(&partition).await.write().await;
+        sim.isolate(&[A, B]);
+        sim.configure_cluster(&setting("log.retention.ms", "-1")).await;
+        sim.sleep(FOR_GOOD).await;
+        sim.heal();
+        sim.sleep(secs(10)).await;
+        assert_eq!([A, B].map(|replica| start(sim, replica, &partition)), [0, 0]);
+        sim.configure_cluster(&setting("log.retention.ms", "8000")).await;
+        sim.expect(secs(5), "the record goes", || [A, B].iter().all(|&it| start(sim, it, &partition) > 0))
+            .await;
+    });
+}
+
 /// Each replica compacts by itself. The follower leads in the end, so that the audit reads from it.
 #[test]
 fn a_follower_compacts_nothing_that_was_written_after_the_topic_ceased_to_be_compacted() {

@@ -212,7 +212,8 @@ impl Log {
         };
         let overdue = self.overdue_until();
         let State { segments, arrivals, .. } = &mut self.state;
-        let until_too_old = |since| retention.segment_age.saturating_sub(time.since(since));
+        let longest_open = retention.segment_age.min(retention.longest_compaction_lag);
+        let until_too_old = |since| longest_open.saturating_sub(time.since(since));
         let flush_in = arrivals.first().filter(|_| self.tail.weight() > 0).map(until_too_old);
         let flushed = segments.last().map_or(0, |last| last.end);
         let mut close_in = None;
@@ -227,7 +228,8 @@ impl Log {
         let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= cleaned));
         let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
         // Waiting until half is new keeps the copying in proportion to the writing.
-        let longest_dirty = retention.compaction_lag.saturating_add(LONGEST_DIRTY);
+        let longest_dirty =
+            retention.compaction_lag.saturating_add(LONGEST_DIRTY).min(retention.longest_compaction_lag);
         let due_in = dirty.first().map(|oldest| longest_dirty.saturating_sub(time.since(oldest.created)));
         let is_worth_it = due_in.is_some_and(|it| it.is_zero() || size(clean) <= size(dirty).max(few_bytes));
         if let Some(last) = ripe.last().filter(|last| is_worth_it || overdue.is_some_and(|it| it <= last.end))

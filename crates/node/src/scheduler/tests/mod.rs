@@ -122,6 +122,10 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
+    fn recompression(&mut self, _: ConnectionId, _: &mut Request) -> Option<shoal_api::Recompression> {
+        None
+    }
+
     fn delay(&mut self, _: ConnectionId, request: &Request) -> Duration {
         ms(request.may_be_given_up.into())
     }

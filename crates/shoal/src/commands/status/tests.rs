@@ -184,18 +184,11 @@ fn a_damaged_copy_is_named_and_takes_writes() {
 }
 
 #[test]
-fn a_minimum_that_can_never_be_met() {
+fn a_minimum_above_the_count_of_copies_asks_for_all_of_them() {
     let mut sample = cluster(3);
-    let config = TopicConfig { min_in_sync: 4, ..TopicConfig::default() };
+    let config = TopicConfig::parse([("min.insync.replicas".into(), "4".into())].into()).unwrap();
     apply(&mut sample, [Record::TopicConfigured(TopicId(0), Box::new(config))]);
-    expect![[r#"
-        Failing. Writes are refused on all 3 partitions.
-
-        - Too few copies in sync to take writes on 3 partitions.
-          Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.
-        - Topic orders has fewer copies than its min.insync.replicas.
-          It takes no writes until you lower that setting or add copies."#]]
-    .assert_eq(shown(&sample).split_once("\n\ncluster").unwrap().0);
+    assert_eq!(shown(&sample), shown(&cluster(3)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Settings, TopicConfig};
+use shoal_metadata::{Settings, TopicConfig, TopicDefault};
 
 use super::Blow;
 use crate::chaos::settings::{HARSH_AND_LENIENT, draw_changes};
@@ -25,13 +25,21 @@ impl Blow {
         }
     }
 
-    /// A harsh config is taken back just when some of a partition's replicas cannot hear of that.
+    /// A harsh config, or a harsh default that the topic inherits, is taken back just when some of a partition's replicas cannot hear of that.
     pub(super) async fn relent_unheard(&mut self) {
         let sim = &self.sim.clone();
         let Some(partition) = self.dice.pick_any(sim.partitions()) else { return };
         let (name, harsh, lenient) = self.dice.pick(HARSH_AND_LENIENT);
         let segment_ms = ("segment.ms", self.dice.scale(100, 1000).to_string());
         sim.configure_topic(&partition.topic, &[(name, harsh.to_owned()), segment_ms]).await;
+        let (mut owner, mut key) = (Some(partition.topic.clone()), name);
+        if let Some(default) = TopicDefault::ALL.iter().find(|it| it.config.name == name)
+            && self.dice.chance(0.4)
+        {
+            (owner, key) = (None, default.name);
+            _ = sim.configure_at(self.victim, None, &[(key, Some(harsh.to_owned()))]).await;
+            _ = sim.configure_at(self.victim, Some(&partition.topic), &[(name, None)]).await;
+        }
         sim.sleep(self.dice.span(ms(10), secs(2))).await;
 
         let replicas: Vec<BrokerId> = sim.state_of(&partition).iter().flat_map(|it| it.brokers()).collect();
@@ -44,7 +52,7 @@ impl Blow {
             _ => sim.isolate(&deaf),
         }
         let at = self.dice.pick_any(sim.all_but(&deaf)).unwrap_or(self.victim);
-        _ = sim.configure_at(at, Some(&partition.topic), &[(name, Some(lenient.to_owned()))]).await;
+        _ = sim.configure_at(at, owner.as_deref(), &[(key, Some(lenient.to_owned()))]).await;
         for &broker in deaf.iter().chain([&at]) {
             sim.spawn(async move |sim| _ = sim.status_at(broker).await);
             let topic = partition.topic.clone();

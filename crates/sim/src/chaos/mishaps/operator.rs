@@ -206,10 +206,8 @@ impl Blow {
 
     pub(super) async fn reassign(&mut self) {
         let Some(partition) = self.dice.pick_any(self.sim.partitions()) else { return };
-        // With fewer copies than its minimum, it would never take another write.
-        let minimum = self.sim.image().topic_named(&partition.topic).map(|topic| topic.config.min_in_sync);
         let copies = self.dice.pick(&[self.least_copies, 2, 3, 3, 4]) as usize;
-        let replicas = self.dice.several(copies.max(minimum.unwrap_or(1)), self.sim.brokers());
+        let replicas = self.dice.several(copies, self.sim.brokers());
         if self.sim.reassign(&partition, Some(&replicas)).await.is_ok() {
             self.count();
         }

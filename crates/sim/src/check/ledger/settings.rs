@@ -26,9 +26,16 @@ pub struct Cleanup {
 }
 
 impl Cleanup {
-    fn of(topic: &BTreeMap<String, String>, cluster: &BTreeMap<String, String>) -> Self {
-        let given = |name: &str| topic.get(name).or(cluster.get(name)).map(String::as_str);
-        let number = |name, default| given(name).map_or(default, |it| it.parse().expect("it was accepted"));
+    fn of(topic: &Topic, cluster: &BTreeMap<String, String>) -> Self {
+        let inherited = |name: &str| {
+            cluster.get(name).filter(|_| topic.name != Topic::OF_GROUPS || !name.starts_with("log."))
+        };
+        let given = |name: &str| {
+            topic.config.given.get(name).or(inherited(name_in_cluster(name))).map(String::as_str)
+        };
+        let number =
+            |name, default: i64| given(name).map_or(default, |it| it.parse().expect("it was accepted"));
+        let usual_age_ms = number("log.retention.minutes", number("log.retention.hours", 168) * 60) * 60_000;
         let policy = given("cleanup.policy").unwrap_or("delete");
         let deletes = policy.contains("delete");
         let limit = |name, default| Some(number(name, default)).filter(|&limit| deletes && limit >= 0);
@@ -36,13 +43,25 @@ impl Cleanup {
             compacts: policy.contains("compact"),
             deletes,
             max_bytes: limit("retention.bytes", -1).map(|bytes| bytes as usize),
-            max_age_ms: limit("retention.ms", 7 * DAY_MS),
+            max_age_ms: limit("retention.ms", usual_age_ms),
             grace_ms: Some(number("retention.grace.ms", -1)).filter(|&ms| ms >= 0),
             compaction_lag_ms: number("min.compaction.lag.ms", 0),
             tombstone_life_ms: number("delete.retention.ms", DAY_MS),
             offsets_life_ms: number("offsets.retention.minutes", 10_080) * 60_000,
             bears_brokers_time: given("message.timestamp.type") == Some("LogAppendTime"),
         }
+    }
+}
+
+fn name_in_cluster(config: &str) -> &str {
+    match config {
+        "cleanup.policy" => "log.cleanup.policy",
+        "retention.ms" => "log.retention.ms",
+        "retention.bytes" => "log.retention.bytes",
+        "min.compaction.lag.ms" => "log.cleaner.min.compaction.lag.ms",
+        "delete.retention.ms" => "log.cleaner.delete.retention.ms",
+        "message.timestamp.type" => "log.message.timestamp.type",
+        same => same,
     }
 }
 
@@ -82,12 +101,6 @@ impl Terms {
         asked.entry(name.to_owned()).or_insert_with(|| [None].into()).insert(value);
     }
 
-    /// Whether the operator has sent more than one value for it, counting the default that it began with.
-    pub fn may_have_changed(&self, topic: Option<&str>, name: &str) -> bool {
-        let values = self.asked.get(&topic.map(str::to_owned)).and_then(|asked| asked.get(name));
-        values.is_some_and(|values| values.len() > 1)
-    }
-
     /// A config that the brokers have made up, or have lost, must not excuse what they delete or keep by it.
     fn check_asked(&self, topic: Option<&str>, given: &BTreeMap<String, String>) {
         let nothing = Asked::new();
@@ -103,7 +116,7 @@ impl Terms {
 
     pub fn note(&mut self, newest: &Image, unix_ms: i64) {
         for topic in newest.topics() {
-            let cleanup = Cleanup::of(&topic.config.given, &newest.settings().given);
+            let cleanup = Cleanup::of(topic, &newest.settings().given);
             if self.of(&topic.name).last().is_none_or(|last| last.cleanup != cleanup) {
                 self.check_asked(None, &newest.settings().given);
                 if topic.name != Topic::OF_GROUPS {
