@@ -24,8 +24,6 @@ pub struct Request {
     pub(crate) echo_need: EchoNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
-    /// Whether its client may have closed the connection unnoticed. The scheduler sets this too.
-    pub may_be_given_up: bool,
     memory: usize,
     decoded_memory: usize,
     /// The part of its memory that recompressing has added.
@@ -70,7 +68,6 @@ impl Request {
                 growth: 0,
                 was_costly: false,
                 is_followed: false,
-                may_be_given_up: false,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -86,7 +83,6 @@ impl Request {
             growth: 0,
             was_costly: false,
             is_followed: false,
-            may_be_given_up: false,
         })
     }
 
@@ -159,7 +155,7 @@ impl Request {
     }
 
     /// Whether it does nothing without an echo, as is so of every change to the cluster.
-    pub fn requires_echo(&self) -> bool {
+    pub(crate) fn requires_echo(&self) -> bool {
         self.echo_need == EchoNeed::Required
     }
 }
