@@ -42,16 +42,10 @@ use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
 use crate::admin::{EchoNeed, Errands, Gate};
-<<<<<<< HEAD
 use crate::cluster::{MetadataCache, MissingTopics};
-use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
-=======
-use crate::cluster::MetadataCache;
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
 use crate::fence::Point;
->>>>>>> int
 use crate::groups::Inquiries;
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
@@ -425,7 +419,8 @@ impl Api {
                 Notice::Elected(id) => {
                     coordinator.handle_elected(replicas.image(), id);
                     // A partition's first leader has taken nobody's consumers.
-                    if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 > 0) {
+                    let first = replicas.image().first_epochs.of(id.topic);
+                    if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);

@@ -75,9 +75,12 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     for (from, request) in requests {
         if let Some(change) = judge(draft.image(), *from, request) {
             let last_disk = draft.image().broker(from.id).and_then(|it| it.registration.disk_id());
-            if let Request::Register { registration, versions, .. } = request {
+            if let Request::Register { registration, versions, listeners, .. } = request {
                 disks::register(draft, registration);
                 draft.push(Record::VersionsReported(from.id, *versions));
+                if !listeners.is_empty() {
+                    draft.push(Record::ListenersReported(from.id, listeners.clone()));
+                }
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
             let (duty, cause) = match change {
@@ -135,7 +138,7 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces, versions, is_heir } = request {
+    if let Request::Register { registration, replaces, versions, is_heir, .. } = request {
         let may_join = registration.id == from.id && versions.contains(image.version);
         return may_join.then(|| register(image, registration, *replaces, *is_heir))?;
     }

@@ -199,7 +199,6 @@ impl Controller {
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
 
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
-                Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
@@ -227,7 +226,7 @@ impl Controller {
                 | Request::HandOver => {}
             }
         }
-        self.reports.hold_elections(&mut draft, &self.resignations, &mut self.rng);
+        self.reports.hold_elections(&mut draft, &self.resignations);
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 

@@ -17,8 +17,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FloatingIp,
-    Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FirstEpochs,
+    FloatingIp, Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -66,6 +66,8 @@ pub struct Image {
     pub version: Version,
     #[serde(skip)]
     pub fences: Fences,
+    #[serde(skip)]
+    pub first_epochs: FirstEpochs,
 }
 
 impl Image {
@@ -81,10 +83,13 @@ impl Image {
         // What topics inherit is not stored.
         let has_defaults = !self.settings.topic_defaults.given.is_empty();
         records.extend(has_defaults.then(|| Record::SettingsChanged(self.settings().clone().into())));
+        let listening = self.brokers().filter(|it| !it.listeners.is_empty());
+        records.extend(listening.map(|it| Record::ListenersReported(it.id(), it.listeners.clone())));
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
+        records.extend(self.first_epochs.records());
         records
     }
 
@@ -248,17 +253,18 @@ impl Image {
     /// For when later decisions have been lost. Brokers, logs and producers may remember the leader epochs and the
     /// registrations that those gave out, so each count moves on by more than they can have used. The in-sync sets on
     /// record may be outdated too, so no log from before is cut without being set aside.
-    pub fn leap_past_lost_decisions(&mut self) {
+    pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
         let leap = |(id, partition): (PartitionId, &Partition)| {
-            let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
+            let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
             let mut lineage = self.lineage(id).cloned().unwrap_or_default();
-            lineage.add_take_over(epoch, partition.epoch);
+            lineage.add_take_over(epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
-        let records = Vec::from_iter(self.partitions().flat_map(leap));
+        let of_new = self.first_epochs.passing(self.first_epochs.unused.leap(LEAP, unix_ms));
+        let records = Vec::from_iter(self.partitions().flat_map(leap).chain(of_new));
         records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
     }
 
@@ -280,6 +286,7 @@ impl Image {
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
                     versions: Default::default(),
+                    listeners: Default::default(),
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -307,7 +314,10 @@ impl Image {
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(_) => {}
             Record::VersionRaised(version) => self.version = version,
+            Record::ListenersReported(id, listeners) => self.edit_broker(id, |it| it.listeners = listeners),
             Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
+            Record::EpochsUsedBefore(epoch) => self.first_epochs.unused = epoch,
+            Record::TopicBegan(id, epoch) => _ = self.first_epochs.of_topics.insert(id, epoch),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
@@ -487,6 +497,7 @@ impl Image {
 
     fn remember_deletion(&mut self, topic: &Topic) {
         self.deleted_names.remember(&topic.name);
+        self.first_epochs.of_topics.remove(&topic.id);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

@@ -13,6 +13,7 @@ mod deleted_names;
 mod delta;
 mod event;
 mod fences;
+mod first_epochs;
 mod floating;
 mod health;
 mod image;
@@ -33,7 +34,7 @@ pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
-pub use broker::{Broker, ClockState, Endpoint, Refusals, Registration};
+pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{
     ConfigKey, ConfigKind, Settings, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
     tidy_config_value,
@@ -42,10 +43,11 @@ pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
 pub use fences::{Author, Fences, SubjectId};
+pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
-pub use lineage::{Doubt, Inheritance, Lineage, Past, Prefix};
+pub use lineage::Lineage;
 pub use log_disk::{DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};

@@ -54,6 +54,7 @@ pub enum Letter {
     AskIndex,
     /// How far the sender has applied the metadata log.
     Index(u64),
+    Inquiry(shoal_replication::Inquiry),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

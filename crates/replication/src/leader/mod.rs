@@ -10,6 +10,7 @@ mod deletion;
 mod drought;
 mod in_sync;
 mod lease;
+mod matching;
 mod overhang;
 mod progress;
 mod retries;
@@ -21,7 +22,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, SequenceCheck};
+use shoal_storage::{Cutoffs, History, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -96,6 +97,7 @@ impl Leader {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
+        cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
@@ -167,6 +169,7 @@ impl Leader {
             self.followers.push(follower);
         }
         self.stuck = false;
+        self.review_matching(cx);
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }

@@ -60,6 +60,8 @@ pub(crate) struct Checks {
     pub forgetful: Option<BrokerId>,
     /// Every broker that ever has.
     pub ever_forgetful: BTreeSet<BrokerId>,
+    /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
+    pub has_reverted: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
@@ -82,6 +84,7 @@ impl Checks {
             admissions: Admissions::new(brokers),
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
+            has_reverted: false,
             may_have_lost: false,
             is_unattended: false,
             forced: BTreeSet::new(),

@@ -123,17 +123,12 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
-<<<<<<< HEAD
     fn recompression(&mut self, _: ConnectionId, _: &mut Request) -> Option<shoal_api::Recompression> {
-        None
-    }
+ None
+ }
 
-    fn delay(&mut self, _: ConnectionId, request: &Request) -> Duration {
-        ms(request.may_be_given_up.into())
-=======
     fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
->>>>>>> int
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {
