@@ -124,8 +124,8 @@ impl Driver<Pipe> for Turn {
     }
 
     fn recompression(&mut self, _: ConnectionId, _: &mut Request) -> Option<shoal_api::Recompression> {
- None
- }
+        None
+    }
 
     fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
