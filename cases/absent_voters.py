@@ -6,7 +6,7 @@ import pty
 import subprocess
 import time
 
-from admitted import snapshots
+from admitted import setting_after_snapshots, snapshots
 from quorums import ONE, cli_at, place, put, voters
 from rig import FAULT, case, host, hundred_records, lost, until
 
@@ -64,6 +64,23 @@ def four_snapshots_wait_for_the_fifth(cluster):
     return lost(cluster, "later", 1)
 
 
+def unseen_after_gone(cluster, more):
+    stands = setting_after_snapshots(cluster, more, by_command=True)
+    return not stands and cluster.healthy(5) and "a confirmed setting is gone, and it is Healthy"
+
+
+@case
+def gone_voter_returns_with_one_decision(cluster):
+    """The voter that was said to be gone had the only copy of a decision, and must raise the alarm."""
+    return unseen_after_gone(cluster, 0)
+
+
+@case
+def gone_voter_returns_with_three_decisions(cluster):
+    """The same with three."""
+    return unseen_after_gone(cluster, 2)
+
+
 @case
 def gone_without_a_controller(cluster):
     """Two voters of five do not return from a blackout. The operator fumbles, and asks a broker without a vote."""
@@ -75,6 +92,7 @@ def gone_without_a_controller(cluster):
     live = min(seated - {first, first + 3})
     cluster.create("t")
     assert put(cluster, "t", ONE)
+    place(cluster, "single", [first])
     assert f"broker {live} is up" in refusal(cluster, f"gone {live} --yes")
     assert "has no broker 77" in refusal(cluster, "gone 77 --yes")
     blackout_without(cluster, first, first + 3)
@@ -85,7 +103,7 @@ def gone_without_a_controller(cluster):
     assert "add --yes" in cluster.cli(f"gone {first} {first + 3}", "go on\n").stderr
     assert awaited(cluster, live) == [first, first + 3]
     ran = cli_at(cluster, spare, f"gone {first}, {first + 3} --yes")
-    assert ran.returncode == 0 and "may be lost" in ran.stdout, ran
+    assert ran.returncode == 0 and "may be lost" in ran.stdout and "still have no leader" in ran.stdout, ran
     assert put(cluster, "t", ONE, 15) and f"broker {first} is gone" in cluster.cli("events").stdout
     cluster.start(first)
     cluster.start(first + 3)

@@ -24,10 +24,12 @@ pub struct Request {
     pub(crate) echo_need: EchoNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
-    /// Whether its client may have closed the connection unnoticed. The scheduler sets this too.
-    pub may_be_given_up: bool,
     memory: usize,
     decoded_memory: usize,
+    /// The part of its memory that recompressing has added.
+    growth: usize,
+    /// Whether it was too slow to parse on the data thread. The scheduler sets this.
+    pub was_costly: bool,
 }
 
 /// What an API's parser is given.
@@ -63,8 +65,9 @@ impl Request {
                 echo_need: EchoNeed::None,
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
+                growth: 0,
+                was_costly: false,
                 is_followed: false,
-                may_be_given_up: false,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -77,8 +80,9 @@ impl Request {
             echo_need,
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
+            growth: 0,
+            was_costly: false,
             is_followed: false,
-            may_be_given_up: false,
         })
     }
 
@@ -93,7 +97,12 @@ impl Request {
     }
 
     pub(crate) fn frame_bytes(&self) -> usize {
-        self.memory - self.decoded_memory - OVERHEAD_BYTES
+        self.memory - self.decoded_memory - self.growth - OVERHEAD_BYTES
+    }
+
+    pub(crate) fn grow(&mut self, bytes: usize) {
+        self.memory += bytes;
+        self.growth += bytes;
     }
 
     /// Whether [`Self::parse_until`] is quick with this frame, apart from decompressing, which can be interrupted.
@@ -146,7 +155,7 @@ impl Request {
     }
 
     /// Whether it does nothing without an echo, as is so of every change to the cluster.
-    pub fn requires_echo(&self) -> bool {
+    pub(crate) fn requires_echo(&self) -> bool {
         self.echo_need == EchoNeed::Required
     }
 }

@@ -39,7 +39,7 @@ static APIS: &[Entry] = &[
     entry::<FetchRequest>(4..=18),
     entry::<ListOffsetsRequest>(1..=8),
     entry::<MetadataRequest>(0..=13),
-    signed::<OffsetCommitRequest>(2..=9).with_fields_up_to(LONGEST_TEXT),
+    entry::<OffsetCommitRequest>(2..=9).with_fields_up_to(LONGEST_TEXT),
     entry::<OffsetFetchRequest>(1..=9),
     entry::<FindCoordinatorRequest>(0..=6),
     signed::<JoinGroupRequest>(0..=9).with_fields_up_to(LONGEST_BYTES),
@@ -81,6 +81,7 @@ static APIS: &[Entry] = &[
     entry::<UnregisterBrokerRequest>(0..=0),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
+    entry::<ListConfigResourcesRequest>(0..=1),
     entry::<DescribeTopicPartitionsRequest>(0..=0),
 ];
 

@@ -12,7 +12,7 @@ use shoal_metadata::{
 use crate::history::History;
 
 pub struct Draft<'a> {
-    now: Now,
+    pub now: Now,
     image: Image,
     records: Vec<Record>,
     delta: Delta,
@@ -54,6 +54,10 @@ impl<'a> Draft<'a> {
         self.history.clock.age(self.now.at)
     }
 
+    pub fn unix_ms(&self) -> i64 {
+        self.now.unix_ms
+    }
+
     pub fn image(&self) -> &Image {
         &self.image
     }
@@ -89,8 +93,7 @@ impl<'a> Draft<'a> {
 
     /// The smallest in-sync set with which the partition takes writes.
     pub fn min_in_sync(&self, topic: TopicId, partition: &Partition) -> usize {
-        let of_topic = self.image.topic(topic).map_or(0, |topic| topic.config.min_in_sync);
-        of_topic.max(partition.least_in_sync())
+        self.image.topic(topic).map_or(partition.least_in_sync(), |it| it.config.min_in_sync_of(partition))
     }
 
     pub fn push(&mut self, record: Record) {
@@ -152,20 +155,16 @@ impl<'a> Draft<'a> {
         for broker in removed {
             self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
         }
-        let is_vouched_for = |it: &&Replica| {
-            it.standing == Standing::Trusted
-                && before.replica(it.broker).is_none_or(|was| was.standing != it.standing)
-        };
-        for broker in after.replicas.iter().filter(is_vouched_for).map(|replica| replica.broker) {
-            if self.image.lineage(id).is_some_and(|lineage| lineage.is_absent(broker)) {
-                self.edit_lineage(id, |lineage| lineage.end_absence(broker));
-            }
-        }
         for replica in after.replicas.iter_mut().filter(|replica| replica.standing != Standing::Suspect) {
             replica.missing_disk = None;
         }
         self.push(Record::PartitionChanged(id, after));
         lead
+    }
+
+    /// New partitions will begin above this epoch.
+    pub fn note_used(&mut self, epoch: LeaderEpoch) {
+        self.image.first_epochs.passing(epoch).into_iter().for_each(|record| self.push(record));
     }
 
     pub fn edit_lineage(&mut self, id: PartitionId, edit: impl FnOnce(&mut Lineage)) {

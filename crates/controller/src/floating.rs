@@ -96,6 +96,7 @@ impl Floating {
                 replaces: claim.replaces,
                 is_heir: claim.is_heir,
                 versions: claim.versions,
+                listeners: claim.listeners.clone(),
             },
         })
     }

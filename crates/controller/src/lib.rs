@@ -24,6 +24,7 @@ mod layout;
 mod leadership;
 mod lineages;
 mod losses;
+mod missing_topics;
 mod names;
 mod placement;
 mod reassignment;
@@ -40,7 +41,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
 use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, Warrants};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_warrant};
 use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
@@ -79,7 +80,6 @@ pub struct Controller {
     repair: Repair,
     floating: Floating,
     size_limit: SizeLimit,
-    warrants: Warrants,
     refill_at: Option<Moment>,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
@@ -101,7 +101,6 @@ impl Controller {
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
-            warrants: Warrants::new(now.at),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -200,7 +199,6 @@ impl Controller {
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
 
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
-                Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
@@ -213,6 +211,7 @@ impl Controller {
                     self.unreadable.hear(&mut draft, from, found, as_of)
                 }
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
+                Request::ReportMissingTopic(name) => missing_topics::hear(&mut draft, &name),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)
@@ -227,7 +226,7 @@ impl Controller {
                 | Request::HandOver => {}
             }
         }
-        self.reports.hold_elections(&mut draft, &self.resignations, &mut self.rng);
+        self.reports.hold_elections(&mut draft, &self.resignations);
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 
@@ -238,14 +237,12 @@ impl Controller {
             && let Some((token, admin, warrant)) =
                 self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
-            if warrant.is_none() {
-                self.warrants.note_unasked(now.at, image, &admin);
-            }
             let admitted = warrant
-                .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
+                .as_ref()
+                .map_or(Ok(()), |warrant| check_warrant(now.at, image, warrant, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
             let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
-            let answer = admitted.and_then(|()| desk.answer(&mut draft, admin));
+            let answer = admitted.and_then(|()| desk.decide(&mut draft, admin, warrant.as_ref()));
             reassigned.extend(moved.filter(|_| answer.is_ok()));
             replies.push((token, answer));
             if !desk.deleted_acls.is_empty() {

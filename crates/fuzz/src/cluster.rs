@@ -104,6 +104,7 @@ impl<'a> Cluster<'a> {
         let config = Config {
             registration,
             versions: shoal_base::Versions::SUPPORTED,
+            listeners: Default::default(),
             join,
             pinned: None,
             logs_of: None,
@@ -271,6 +272,9 @@ impl<'a> Cluster<'a> {
                 DataOutput::Reply(connection, frame) => {
                     self.answers.insert(connection.0, frame.to_bytes());
                     self.tell_data(broker, DataInput::ClientGone(connection));
+                }
+                DataOutput::Probe(connection, _) => {
+                    self.tell_data(broker, DataInput::ClientAcknowledged(connection))
                 }
                 DataOutput::Listen
                 | DataOutput::Welcome(..)

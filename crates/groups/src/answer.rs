@@ -88,6 +88,8 @@ pub enum Refusal {
     Loading,
     #[error("The coordinator has too many large answers and records under way. Ask again.")]
     Busy,
+    #[error("A later request has overtaken this one, which did nothing. Ask again.")]
+    Crossed,
     #[error("The group's id is empty or too long.")]
     InvalidGroupId,
     #[error("The group does not exist.")]
@@ -116,7 +118,9 @@ pub enum Refusal {
     Rebalancing,
     #[error("The member has no protocol in common with the group.")]
     NoCommonProtocol,
-    #[error("The session timeout must be from 6 seconds to 30 minutes.")]
+    #[error(
+        "The session timeout must be from the cluster's group.min.session.timeout.ms to its group.max.session.timeout.ms."
+    )]
     InvalidSession,
     #[error("The pattern is not a regular expression, or is too large.")]
     InvalidPattern,

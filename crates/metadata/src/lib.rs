@@ -12,6 +12,8 @@ mod config;
 mod deleted_names;
 mod delta;
 mod event;
+mod fences;
+mod first_epochs;
 mod floating;
 mod health;
 mod image;
@@ -32,15 +34,20 @@ pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
-pub use broker::{Broker, ClockState, Endpoint, Refusals, Registration};
-pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig, check_keys_exist_in};
+pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
+pub use config::{
+    ConfigKey, ConfigKind, Settings, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
+    tidy_config_value,
+};
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
+pub use fences::{Author, Fences, SubjectId};
+pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
-pub use lineage::{Doubt, Inheritance, Lineage, Past, Prefix};
+pub use lineage::Lineage;
 pub use log_disk::{DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};
@@ -54,4 +61,4 @@ pub use request::{
 pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
-pub use warrant::{Caller, Issued, Warrant};
+pub use warrant::{Caller, Fenced, Issued, Warrant};

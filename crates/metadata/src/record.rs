@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, DiskId, PartitionId, TopicId, Version, Versions};
+use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, Version, Versions};
 use uuid::Uuid;
 
 use crate::{
-    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
-    QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Event, Fences, FloatingIp, Floor, Lineage, NameHold,
+    Partition, QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId, TopicConfig,
+    Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,4 +86,18 @@ pub enum Record {
     TopicBeganNarrow(TopicId),
     /// The broker was drained and removed while it had this disk. `None` once it is back with it.
     DiskDrained(BrokerId, Option<DiskId>),
+    /// An admin request has decided these, even if it left them as they were.
+    Decided {
+        index: u64,
+        author: Author,
+        subjects: Vec<SubjectId>,
+    },
+    /// Only a snapshot has this.
+    FencesRestated(Box<Fences>),
+    /// Clients may have seen any lower leader epoch, of partitions that are gone or forgotten.
+    EpochsUsedBefore(LeaderEpoch),
+    /// The topic's first leader epoch, if that is not zero.
+    TopicBegan(TopicId, LeaderEpoch),
+    /// Those of the broker's present run.
+    ListenersReported(BrokerId, crate::Listeners),
 }

@@ -15,8 +15,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Refusals, Registration, SetAside, Skip, Standing, Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, QuotaEntity, QuotaKey, Refusals,
+    Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -29,6 +29,7 @@ pub enum Request {
         /// The machine's memory shows that the disk of logs has lost nothing since that run.
         is_heir: bool,
         versions: Versions,
+        listeners: crate::Listeners,
     },
     /// The sender is fenced, demoted or full on record, and well again.
     Return,
@@ -78,10 +79,10 @@ pub enum Request {
     ReportFrames(u64),
     /// The sender has no log of these, whose replicas it lost in these epochs.
     ReportDropped(Vec<(PartitionId, LeaderEpoch)>),
-    /// The sender leads these in these epochs, and has this much from before a take-over.
-    ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
+    /// The sender's clients keep asking for a topic of this name, and there is none.
+    ReportMissingTopic(String),
 }
 
 impl Request {
@@ -98,6 +99,7 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
+            | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,
@@ -131,7 +133,7 @@ impl InSyncProposal {
         };
         let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
         partition.in_sync().all(|member| self.names(member))
-            && trusted.count() >= partition.least_in_sync().max(topic.config.min_in_sync)
+            && trusted.count() >= topic.config.min_in_sync_of(partition)
     }
 }
 
@@ -278,11 +280,13 @@ pub struct Done {
     /// The log index from which images show the outcome.
     pub index: u64,
     pub deleted_acls: Vec<Acl>,
+    /// If it has taken a password or a right away, the brokers that have not said that they know.
+    pub unheard: Vec<BrokerId>,
 }
 
 impl Done {
     pub fn at(index: u64) -> Self {
-        Self { index, deleted_acls: Vec::new() }
+        Self { index, deleted_acls: Vec::new(), unheard: Vec::new() }
     }
 }
 
@@ -292,11 +296,20 @@ pub struct Refusal {
     pub kind: RefusalKind,
     /// One sentence for a person, which says what to do.
     pub message: String,
+    pub fenced: Option<Box<Fenced>>,
 }
 
 impl Refusal {
     pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), fenced: None }
+    }
+}
+
+impl From<Fenced> for Refusal {
+    fn from(fenced: Fenced) -> Self {
+        let message =
+            "This request may be older than a change that it would undo, so it did nothing; send it again.";
+        Self { fenced: Some(Box::new(fenced)), ..Self::new(RefusalKind::Fenced, message) }
     }
 }
 
@@ -322,6 +335,7 @@ pub enum RefusalKind {
     ForbiddenOnTopic,
     ForbiddenOnCluster,
     InvalidVersion,
+    Fenced,
 }
 
 /// One voter's absence, as one run of another has seen it. No later absence is equal to it.

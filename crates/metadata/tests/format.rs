@@ -11,9 +11,9 @@ use shoal_base::{
     BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, Version, Versions, crc32c, decode, encode,
 };
 use shoal_metadata::{
-    Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
-    ResourceKind, Rule, SetAside, Settings, Skip, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp,
+    Floor, Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
+    ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -46,7 +46,7 @@ fn one_of_each_kind() -> Vec<Record> {
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
     let mut lineage = Lineage::default();
-    lineage.add_election(LeaderEpoch(15), 16, &[broker]);
+    lineage.add_election(LeaderEpoch(15), 16);
     lineage.add_removal(broker, LeaderEpoch(17));
     lineage.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =
@@ -115,6 +115,14 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::VersionsReported(broker, Versions { oldest: Version(35), newest: Version(36) }),
         Record::TopicBeganNarrow(topic),
         Record::DiskDrained(BrokerId(5), NonZero::new(40).map(shoal_base::DiskId)),
+        Record::FencesRestated(Box::default()),
+        Record::Decided { index: 35, author: Author(36), subjects: vec![SubjectId(37)] },
+        Record::EpochsUsedBefore(LeaderEpoch(35)),
+        Record::TopicBegan(topic, LeaderEpoch(36)),
+        Record::ListenersReported(
+            broker,
+            [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
+        ),
     ]
 }
 
@@ -146,7 +154,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: ce0594f6
+        kind 17: f2d7e208
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -169,7 +177,12 @@ fn records_and_images_keep_their_bytes() {
         kind 37: da01c450
         kind 38: 061eb515
         kind 39: 48bac528
-        image: 712a3d09
+        kind 41: b4439612
+        kind 40: 57ce08fa
+        kind 42: 53619dd2
+        kind 43: bfb8d345
+        kind 44: 73d29f0a
+        image: d843ed7c
     "#]]
     .assert_eq(&checksums);
 }

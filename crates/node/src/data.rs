@@ -28,6 +28,8 @@ pub enum DataInput {
     ClientRequest(ConnectionId, api::Request),
     /// It has hung up on its unanswered request, and what it sent behind that is still being read.
     ClientGaveUp(ConnectionId),
+    /// Answers [`DataOutput::Probe`].
+    ClientAcknowledged(ConnectionId),
     ClientGone(ConnectionId),
     /// `dialed` is `None` if the peer called us.
     LinkUp {
@@ -55,6 +57,8 @@ pub enum DataOutput {
     Welcome(ConnectionId, String),
     /// It is over its quota, so none of its requests should be read until then.
     Mute(ConnectionId, Moment),
+    /// See [`api::Output::Probe`].
+    Probe(ConnectionId, Option<Frame>),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -119,6 +123,7 @@ impl DataPlane {
                 api.handle_request(now, connection, request, replicas)
             }
             DataInput::ClientGaveUp(connection) => api.handle_given_up(connection),
+            DataInput::ClientAcknowledged(connection) => api.handle_acknowledged(connection),
             DataInput::ClientGone(connection) => api.handle_gone(connection),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
@@ -144,12 +149,12 @@ impl DataPlane {
                 api.handle_echo(number, index, issued, replicas)
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
+            DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
                 self.outputs
                     .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
-                let of_old_logs =
-                    replicas.review_leftovers(now).into_iter().chain(replicas.review_inheritance());
+                let of_old_logs = replicas.review_leftovers(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {
                     paired_turns: replicas.paired_turns(),
@@ -200,6 +205,7 @@ impl DataPlane {
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
             replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
+            replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
             replication::Output::Complain(complaints) => DataOutput::Control(FromData::Complain(complaints)),
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {
@@ -207,6 +213,7 @@ impl DataPlane {
             api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
+            api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin, warrant } => {
                 DataOutput::Control(FromData::Admin(token, admin, warrant))
@@ -248,6 +255,15 @@ impl DataPlane {
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
         self.api.delay(now, connection, request)
+    }
+
+    /// See [`api::Api::recompression`].
+    pub fn recompression(
+        &self,
+        connection: ConnectionId,
+        request: &mut api::Request,
+    ) -> Option<api::Recompression> {
+        self.api.recompression(connection, request, self.replicas.image())
     }
 
     /// The driver has given socket work to another thread. This is only counted.

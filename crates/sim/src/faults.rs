@@ -387,7 +387,8 @@ impl Sim {
         info!("* b{broker}'s disks are copied");
         let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
         let memos = self.world().machine(broker).devices.each_ref().map(|it| it.disk.memo());
-        Backup { broker, disks, memos }
+        let image = self.world().process(broker).map(|it| it.data.replicas().image().clone());
+        Backup { broker, disks, image, memos }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -413,16 +414,21 @@ impl Sim {
         self.replace_disk(backup.broker, Drive::Metadata, disk.copy_files(), *rotten);
     }
 
-    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
+    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory but its
+    /// data thread's metadata.
     pub fn revert(&self, backup: &Backup) {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
+        let image = backup.image.clone().expect("the broker ran");
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
         for (device, memo) in self.world().machine(backup.broker).devices.iter().zip(&backup.memos) {
             device.disk.leave_memo(memo);
         }
-        self.world().machine_mut(backup.broker).reverts_to = Some(run);
+        self.world().machine_mut(backup.broker).reverts_to = Some((run, image.index));
+        self.world().checks.has_reverted = true;
         self.start(backup.broker);
+        let word = shoal_node::ToData::Image(Box::new(image), shoal_metadata::Delta::everything());
+        self.world().tell_data(backup.broker, shoal_node::DataInput::Control(word));
     }
 
     /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.

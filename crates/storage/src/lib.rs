@@ -43,7 +43,8 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{
-    Age, Cutoffs, Expiry, Generation, Label, Log, Original, PastProducers, Provenance, SequenceCheck,
+    Age, Cutoffs, Expiry, Generation, History, Label, Log, Original, Parting, PastProducers, Provenance,
+    Reign, SequenceCheck,
 };
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};

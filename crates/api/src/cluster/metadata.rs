@@ -12,6 +12,7 @@ use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
 use uuid::Uuid;
 
+use super::{MissingTopics, serves};
 use crate::Api;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
@@ -21,22 +22,26 @@ const NOT_TOLD: i32 = i32::MIN;
 
 impl Handler for MetadataRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
         if replicas.may_be_replaced() {
             return api.connections.close(to, "this broker's peers are silent, so another may know better");
         }
         let (image, header) = (replicas.image(), to.header);
         // librdkafka forgets every broker that is not listed, and may then never find the cluster again.
-        if !image.is_live(api.me) && !image.brokers().any(Broker::is_live) {
+        if !image.broker(api.me).is_some_and(|me| serves(me, to.listener))
+            && !image.brokers().any(|it| serves(it, to.listener))
+        {
             return api.connections.close(to, "no broker is in service");
         }
         let mut writer = Writer::responding(header, 256);
         if header.version >= 3 {
             writer.i32(0); // throttle time
         }
-        writer.share(&api.metadata.brokers(header, image));
+        let controller = api.controller(image, to.listener);
+        let cache = api.metadata.of(to.listener);
+        writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
-            writer.i32(api.controller(image).0);
+            writer.i32(controller.0);
         }
         let (rights, tell_operations) = (&to.rights, self.include_topic_authorized_operations);
         let operations = |topic: &Topic| match tell_operations {
@@ -44,13 +49,11 @@ impl Handler for MetadataRequest {
             false => NOT_TOLD,
         };
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
-            writer.share(&api.metadata.topic(header, image, topic));
+            writer.share(&cache.topic(header, image, topic));
             end_topic(writer, operations(topic));
         };
         match asked(&self, header.version) {
-            None if rights.is_unbound() && !tell_operations => {
-                writer.share(&api.metadata.all_topics(header, image))
-            }
+            None if rights.is_unbound() && !tell_operations => writer.share(&cache.all_topics(header, image)),
             None => {
                 let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
                 writer.length(visible.len());
@@ -59,6 +62,7 @@ impl Handler for MetadataRequest {
             Some(keys) => {
                 let create = self.allow_auto_topic_creation && image.settings().auto_create_topics;
                 writer.length(keys.len());
+                let mut notes = 0..MissingTopics::MOST_AT_ONCE;
                 for key in &keys {
                     match (
                         rights.on_topic_key(image, Operation::Describe, key).and_then(|()| key.find(image)),
@@ -71,6 +75,12 @@ impl Handler for MetadataRequest {
                             write_missing(&mut writer, key, error);
                         }
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {
+                            if Topic::is_legal_name(name)
+                                && !topics::is_internal(name)
+                                && notes.next().is_some()
+                            {
+                                api.missing_topics.note(now.at, name);
+                            }
                             write_missing(&mut writer, key, topics::missing(name));
                         }
                         (Err(error), _) => write_missing(&mut writer, key, error),
@@ -101,7 +111,31 @@ fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> 
 }
 
 #[derive(Default)]
-pub(crate) struct MetadataCache {
+pub(crate) struct MetadataCache(FxHashMap<Option<&'static str>, Pieces>);
+
+impl MetadataCache {
+    pub fn invalidate(&mut self, delta: &Delta) {
+        // Every partition lists which of its replicas are offline.
+        if delta.everything || !delta.brokers.is_empty() {
+            self.0.clear();
+        }
+        for pieces in self.0.values_mut() {
+            for topic in delta.topics.iter().chain(&delta.stirred_topics) {
+                pieces.topics.remove(topic);
+                pieces.all_topics.0.clear();
+            }
+        }
+    }
+
+    fn of(&mut self, listener: Option<&'static str>) -> &mut Pieces {
+        self.0.entry(listener).or_insert_with(|| Pieces { listener, ..Pieces::default() })
+    }
+}
+
+/// For the clients of one listener. As in Kafka, a broker without that listener is offline to them.
+#[derive(Default)]
+struct Pieces {
+    listener: Option<&'static str>,
     /// Filled on first use.
     live: FxHashSet<BrokerId>,
     brokers: Encodings,
@@ -126,24 +160,13 @@ impl Encodings {
     }
 }
 
-impl MetadataCache {
-    pub fn invalidate(&mut self, delta: &Delta) {
-        // Every partition lists which of its replicas are offline.
-        if delta.everything || !delta.brokers.is_empty() {
-            *self = Self::default();
-        }
-        for topic in delta.topics.iter().chain(&delta.stirred_topics) {
-            self.topics.remove(topic);
-            self.all_topics.0.clear();
-        }
-    }
-
+impl Pieces {
     /// The live brokers, and the cluster's id.
     fn brokers(&mut self, header: Header, image: &Image) -> Bytes {
         self.brokers.get(header, |writer| {
-            let live = || image.brokers().filter(|broker| broker.is_live());
+            let live = || image.brokers().filter(|broker| serves(broker, self.listener));
             writer.length(live().count());
-            live().for_each(|broker| write_broker(writer, broker));
+            live().for_each(|broker| write_broker(writer, broker, self.listener));
             if header.version >= 2 {
                 writer.string(&image.cluster.to_string());
             }
@@ -166,7 +189,7 @@ impl MetadataCache {
     /// Without its end, which may differ from one client to another.
     fn topic(&mut self, header: Header, image: &Image, topic: &Topic) -> Bytes {
         if self.live.is_empty() {
-            self.live.extend(image.brokers().filter(|broker| broker.is_live()).map(Broker::id));
+            self.live.extend(image.brokers().filter(|broker| serves(broker, self.listener)).map(Broker::id));
         }
         self.topics.entry(topic.id).or_default().get(header, |writer| {
             begin_topic(writer, None, Some(&topic.name), topic.uuid);
@@ -179,8 +202,8 @@ impl MetadataCache {
 }
 
 /// As Metadata lists a broker, and as the hints of Produce and Fetch do.
-pub(crate) fn write_broker(writer: &mut Writer, broker: &Broker) {
-    let endpoint = &broker.registration.client_endpoint;
+pub(crate) fn write_broker(writer: &mut Writer, broker: &Broker, listener: Option<&str>) {
+    let endpoint = broker.endpoint(listener).expect("only brokers with the listener are named");
     writer.i32(broker.id().0);
     writer.string(&endpoint.host);
     writer.i32(endpoint.port.into());

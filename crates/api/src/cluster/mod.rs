@@ -6,17 +6,20 @@ mod describe_configs;
 mod describe_log_dirs;
 mod describe_quorum;
 mod describe_topic_partitions;
+mod list_config_resources;
 mod list_partition_reassignments;
 mod metadata;
+mod missing_topics;
 
 use shoal_base::BrokerId;
-use shoal_metadata::Image;
+use shoal_metadata::{Broker, Image};
 
 use crate::Api;
 use crate::handler::Call;
 
 pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};
+pub(crate) use missing_topics::MissingTopics;
 
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
@@ -30,7 +33,15 @@ impl Api {
     }
 
     /// Where clients are told to send admin requests. Any broker can take them.
-    fn controller(&self, image: &Image) -> BrokerId {
-        self.quorum.controller.filter(|&controller| image.is_live(controller)).unwrap_or(self.me)
+    fn controller(&self, image: &Image, listener: Option<&str>) -> BrokerId {
+        self.quorum
+            .controller
+            .filter(|&id| image.broker(id).is_some_and(|it| serves(it, listener)))
+            .unwrap_or(self.me)
     }
+}
+
+/// Whether the clients of a listener can use the broker.
+pub(crate) fn serves(broker: &Broker, listener: Option<&str>) -> bool {
+    broker.is_live() && broker.endpoint(listener).is_some()
 }

@@ -56,7 +56,7 @@ passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequ
 
 // These go through `Inquiries`, which lets no question reach a group without the right that it needs.
 passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
-passed!(Signed<ConsumerGroupHeartbeatRequest>, Signed<OffsetCommitRequest>);
+passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest);
 passed!(OffsetFetchRequest, OffsetDeleteRequest);
 passed!(ListGroupsRequest, DescribeGroupsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest);
 
@@ -82,6 +82,7 @@ on_cluster!(DescribeQuorumRequest, Describe);
 on_cluster!(ListPartitionReassignmentsRequest, Describe);
 on_cluster!(DescribeAclsRequest, Describe);
 on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
+on_cluster!(ListConfigResourcesRequest, DescribeConfigs);
 on_cluster!(UnregisterBrokerRequest, Alter);
 on_cluster!(UpdateFeaturesRequest, Alter);
 

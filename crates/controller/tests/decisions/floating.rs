@@ -34,8 +34,14 @@ impl World {
 
     fn claim(&mut self, run: &Registration, added_in: Option<u64>) {
         let replaces = self.image.broker(run.id).map(|broker| broker.incarnation());
-        let claim =
-            Claim { registration: run.clone(), replaces, added_in, versions: self.versions, is_heir: false };
+        let claim = Claim {
+            registration: run.clone(),
+            replaces,
+            added_in,
+            versions: self.versions,
+            listeners: Default::default(),
+            is_heir: false,
+        };
         self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
         self.commit();
     }
@@ -171,6 +177,7 @@ fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_addres
         replaces: Some(Incarnation(1)),
         added_in: Some(epoch),
         versions: world.versions,
+        listeners: Default::default(),
         is_heir: false,
     };
     world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));

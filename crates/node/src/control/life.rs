@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Version, Versions, earliest};
-use shoal_metadata::{Claim, Duty, Image, LogDisk, Registration, Request};
+use shoal_metadata::{Claim, Duty, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
 
@@ -42,6 +42,7 @@ pub struct Life {
     /// The earlier runs of which the disk of logs has lost nothing.
     heir_of: Vec<Incarnation>,
     versions: Versions,
+    listeners: Listeners,
     frames_told: Option<u64>,
     registered: bool,
     /// When we last saw our entry.
@@ -63,11 +64,12 @@ struct Twin {
 }
 
 impl Life {
-    pub fn new(me: Registration, versions: Versions) -> Self {
+    pub fn new(me: Registration, versions: Versions, listeners: Listeners) -> Self {
         Self {
             me,
             heir_of: Vec::new(),
             versions,
+            listeners,
             frames_told: None,
             registered: false,
             was_draining: false,
@@ -206,18 +208,25 @@ impl Life {
 
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
-        let (registration, versions) = (self.me.clone(), self.versions);
+        let (registration, versions, listeners) = (self.me.clone(), self.versions, self.listeners.clone());
         let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
             _ if self.me.floating_ip.is_none() => {
-                return Some(Request::Register { registration, replaces, is_heir, versions });
+                return Some(Request::Register { registration, replaces, is_heir, versions, listeners });
             }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
             OwnAddress::AddedIn(epoch) => Some(epoch),
         };
-        Some(Request::Claim(Box::new(Claim { registration, replaces, is_heir, added_in, versions })))
+        Some(Request::Claim(Box::new(Claim {
+            registration,
+            replaces,
+            is_heir,
+            added_in,
+            versions,
+            listeners,
+        })))
     }
 
     fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -252,7 +261,8 @@ mod tests {
                 disk: None,
                 floating_ip: None,
             };
-            let (mut life, mut image) = (Life::new(me.clone(), Versions::SUPPORTED), Image::default());
+            let (mut life, mut image) =
+                (Life::new(me.clone(), Versions::SUPPORTED, Listeners::new()), Image::default());
             let mut step_after = |record| {
                 image.apply(record, &mut Delta::default());
                 let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();

@@ -121,7 +121,7 @@ impl Member {
         state.term = self.consensus.term() + TERM_LEAP;
         state.image.index =
             self.consensus.unmet_witness().map_or(state.index(), |(_, index)| index) + INDEX_LEAP;
-        state.image.leap_past_lost_decisions();
+        state.image.leap_past_lost_decisions(unix_ms);
         mark!("quorum: backups are adopted", if term.is_none());
         let text = match term {
             Some(_) => format!(

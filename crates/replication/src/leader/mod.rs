@@ -11,6 +11,7 @@ mod drought;
 mod generations;
 mod in_sync;
 mod lease;
+mod matching;
 mod overhang;
 mod progress;
 mod retries;
@@ -22,7 +23,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, SequenceCheck};
+use shoal_storage::{Cutoffs, History, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -97,6 +98,7 @@ impl Leader {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
+        cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
@@ -142,7 +144,7 @@ impl Leader {
             cx.store.touch(self.id);
         }
         self.safe_isr = partition.least_in_sync();
-        self.min_isr = self.safe_isr.max(config.min_in_sync);
+        self.min_isr = config.min_in_sync_of(partition);
 
         let log = cx.log(self.id);
         let mut before = std::mem::take(&mut self.followers);
@@ -168,6 +170,7 @@ impl Leader {
             self.followers.push(follower);
         }
         self.stuck = false;
+        self.review_matching(cx);
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }

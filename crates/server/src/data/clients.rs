@@ -9,8 +9,8 @@ use mio::Registry;
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, Now};
 use shoal_node::{
-    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Parsed, Request,
-    Scheduler, Socket, Tenant,
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Parsed, Recompression,
+    Request, Scheduler, Socket, Tenant,
 };
 
 use super::client::Client;
@@ -19,19 +19,18 @@ use super::parse_pool::ParsePool;
 use crate::clock::{self, Stopwatch};
 use crate::complaint::Complaint;
 use crate::events::Source;
+use crate::listeners::Terms;
 use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
 
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub clients: ClientLimits,
-    /// A client without a certificate is a stranger until it is welcomed.
-    pub sasl: bool,
 }
 
 impl Limits {
     pub fn new(connections: usize) -> Self {
         let parsers = ParsePool::threads();
-        Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() }, sasl: false }
+        Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() } }
     }
 }
 
@@ -39,6 +38,7 @@ impl Limits {
 pub trait Plane {
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
 }
 
 impl Plane for DataPlane {
@@ -48,6 +48,10 @@ impl Plane for DataPlane {
 
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
         DataPlane::delay(self, now, id, request)
+    }
+
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
+        DataPlane::recompression(self, id, request)
     }
 }
 
@@ -82,11 +86,12 @@ impl Clients {
         registry: &Registry,
         mut stream: Stream,
         from: SocketAddr,
+        terms: Terms,
     ) -> Vec<DataInput> {
         let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
         let tenant = match &certificate {
             Some(subject) => Tenant::User(subject.clone()),
-            None if self.limits.sasl => Tenant::Strangers,
+            None if terms.demands_identity => Tenant::Strangers,
             None => Tenant::Address(from.ip()),
         };
         let mut news = Vec::new();
@@ -102,7 +107,13 @@ impl Clients {
         self.last_id += 1;
         let (id, token) = (ConnectionId(self.last_id), Source::Client.token(self.last_id));
         if stream.tune().and_then(|()| stream.register(registry, token)).is_ok() {
-            let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
+            let origin = Origin {
+                address: from,
+                encrypted: stream.tls().is_some(),
+                certificate,
+                listener: terms.listener,
+                may_be_anonymous: !terms.demands_identity,
+            };
             self.scheduler.open(now, id, tenant, Client::new(now, stream, from));
             news.push(DataInput::ClientConnected(id, origin));
         }
@@ -180,6 +191,13 @@ impl Clients {
                 client.connection.send(frame);
                 self.unflushed.extend(client.must_be_listed().then_some(id));
             }
+        });
+    }
+
+    pub fn probe(&mut self, now: Moment, id: ConnectionId, frame: Option<Frame>) {
+        self.scheduler.probe(now, id, |client| {
+            frame.into_iter().for_each(|frame| client.connection.send(frame));
+            self.unflushed.extend(client.must_be_listed().then_some(id));
         });
     }
 
@@ -263,6 +281,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         connection.take(is_stranger, was_costly)
     }
 
+    fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
+        self.plane.recompression(id, request)
+    }
+
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
         self.plane.delay(self.now.at, id, request)
     }
@@ -273,6 +295,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
 
     fn give_up(&mut self, id: ConnectionId) {
         self.plane.handle(self.now, DataInput::ClientGaveUp(id));
+    }
+
+    fn acknowledge(&mut self, id: ConnectionId) {
+        self.plane.handle(self.now, DataInput::ClientAcknowledged(id));
     }
 
     fn disconnect(&mut self, id: ConnectionId, client: Client, why: io::Error) {

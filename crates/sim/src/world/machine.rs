@@ -42,8 +42,8 @@ pub struct Machine {
     pub take_over: Option<u64>,
     /// Another machine's broker, whose `--id` this one is given by mistake.
     pub twin_of: Option<BrokerId>,
-    /// The run that its next start goes on with, as if from a snapshot of its memory.
-    pub reverts_to: Option<Incarnation>,
+    /// The run that goes on as if from a snapshot of its memory, until it ends, and the index that it had applied then.
+    pub reverts_to: Option<(Incarnation, u64)>,
     pub keeps_memo_of_logs: bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
@@ -185,7 +185,7 @@ impl World {
     fn config(&mut self, id: BrokerId) -> Config {
         let registration = Registration {
             id: self.machine(id).twin_of.unwrap_or(id),
-            incarnation: self.machine(id).reverts_to.unwrap_or_else(|| Incarnation(self.dice.seed())),
+            incarnation: self.machine(id).reverts_to.map_or_else(|| Incarnation(self.dice.seed()), |it| it.0),
             rack: format!("rack{}", self.rack_of(id)),
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),
@@ -197,6 +197,11 @@ impl World {
         Config {
             registration,
             versions: self.machine(id).versions,
+            // An operator who installs another binary also adds a listener, which every image must then have.
+            listeners: (self.machine(id).versions != Versions::SUPPORTED)
+                .then(|| ("outside".into(), Endpoint { host: format!("outside{id}"), port: 9095 }))
+                .into_iter()
+                .collect(),
             join,
             pinned: None,
             logs_of: Identity::read(&self.machine(id).device(Drive::Logs).disk)
@@ -222,6 +227,7 @@ impl World {
     /// The kernel closes its sockets, if the machine still has power, and keeps its unsynced writes.
     pub fn kill(&mut self, broker: BrokerId) {
         let Some(process) = self.machine_mut(broker).process.take() else { return };
+        self.machine_mut(broker).reverts_to = None;
         self.interrupt_jobs(broker);
         let powered = self.machine(broker).powered;
         for socket in self.streams.sockets_of(broker).map(|(socket, _)| socket).collect::<Vec<_>>() {
@@ -260,7 +266,7 @@ impl World {
         // One that never heard of its drain cannot tell it from a lost registration.
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
-            || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
+            || says("put back to a snapshot") && self.checks.has_reverted
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

@@ -7,18 +7,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_base::{Incarnation, Moment, Offset, Skip, crc32c, encode};
 
-use super::Log;
-// SHIM
-type Reign = shoal_base::LeaderEpoch;
-impl Log {
-    fn reign_at(&self, o: Offset) -> Option<Reign> {
-        self.epoch_at(o)
-    }
-    fn has_reign(&self, r: Reign, end: Offset) -> bool {
-        self.epoch_at(end - 1) == Some(r)
-    }
-}
-// END
+use super::{Log, Reign};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Generation {

@@ -124,7 +124,7 @@ impl Store {
         let log = self.logs.get(&id).filter(|log| log.is_outdated());
         match (self.replacements.logs.get(&id), log) {
             (Some(it), Some(log)) if log.end() < it.rest.end => self.replace_from_the_start(id, it.leader),
-            (Some(_), None) => _ = self.stop_replacing(id),
+            (Some(_), None) => self.stop_replacing(id),
             _ => {}
         }
     }
