@@ -41,7 +41,7 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
     match Dice::new(!seed).chance(0.06) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
-        false if seed % 40 == 39 || std::env::var_os("HOLES").is_some() => {
+        false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
         }
         false => Sim::run(setup, storm),

@@ -148,8 +148,10 @@ fn an_outdated_copy_is_no_successor_and_keeps_its_records_if_its_leader_dies_mid
         sim.sleep(secs(8)).await;
         sim.force_leader(&partition).await.unwrap();
         sim.start(B);
-        sim.expect(FAILOVER, "it has begun", || sim.tally_of("storage: an outdated segment is replaced") > 0)
-            .await;
+        sim.expect(FAILOVER, "it has begun", || {
+            shoal_base::marks::times_reached("storage: an outdated segment is replaced") > 0
+        })
+        .await;
         sim.cut_power(A);
         sim.sleep(FOR_GOOD).await;
         assert_ne!(sim.leader_of(&partition), Some(B));

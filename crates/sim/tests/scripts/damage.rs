@@ -574,7 +574,7 @@ fn no_reader_gets_past_a_skip_until_the_in_sync_copies_have_the_leaders_holes() 
             !sim.damage_of(leader, &partition).is_empty()
         })
         .await;
-        assert_eq!(sim.tally_of("replication: a leader begins a generation"), 1);
+        assert_eq!(shoal_base::marks::times_reached("replication: a leader begins a generation"), 1);
         sim.heal();
         await_mending(sim, &partition, &[A, B]).await;
     });
