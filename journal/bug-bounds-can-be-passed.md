@@ -4,6 +4,8 @@
 
 **What is left:** The bounds on a broker's memory add up to over 1 GB, and a new coordinator loads groups past its limit, by up to 128 MiB and the reserves for each partition of `__consumer_offsets` that it takes over. Give a broker 2 GB if its clients may be hostile, and give rights on groups by name. `limits::a_coordinator_takes_over_no_more_groups_than_it_has_room_for` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 [request-costs](request-costs.md) lists what is counted. A coordinator that is past its limit used to let no group grow. It now lets [those of modest users](bug-shared-limits-used-up.md) grow. Nothing was built against the loading itself, for these reasons.

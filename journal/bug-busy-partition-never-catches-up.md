@@ -4,6 +4,8 @@
 
 **What is left:** Under a load of tens of megabytes a second on one link, a restarted follower gains only 1 MB for each round trip and sync, and so may take minutes to get back in sync. Nothing is lost. The case is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** an independent check of the fix of [never-catches-up](bug-never-catches-up.md).
 
 **How it showed.** One partition took 30 MB a second, with syncs of 40 ms. After a restart of 4 s, its follower fell 15 MB further behind each second.

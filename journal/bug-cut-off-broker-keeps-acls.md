@@ -4,6 +4,8 @@
 
 **What is left:** A broker that is cut off from the controller goes on admitting users, and serving them, by passwords and ACLs that were taken back meanwhile. After taking a right away, see in `shoal status` that no broker is out of touch, or stop it. `writes.need.controller` stops the writes of such a broker. `open_bugs::cut_off_broker_keeps_acls` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Take two runs, in which three brokers hold a partition and hear nothing more from any voter. In the first, the voters have lost their power. In the second, they are cut off, and delete a user.

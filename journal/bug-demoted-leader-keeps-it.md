@@ -4,6 +4,8 @@
 
 **What is left:** A demoted leader keeps a partition whose only other in-sync replica has restarted. If it cannot vouch for that one, the partition waits, and `shoal force-leader` applies once the leader is stopped. `open_bugs::demoted_leader_keeps_it` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Only the leader can show that the restarted replica holds every acknowledged write ([useless-brokers](useless-brokers.md)). It does so whenever the two have a link and its data thread runs.

@@ -4,6 +4,8 @@
 
 **What is left:** A burst that the disks need more than 2.8 s for is refused with a retriable error. A broker takes on 64 MiB at once, so that takes disks which write less than about 25 MB a second. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** a trial of a flood, before the survey of `a6a1108` listed it.
 
 **How it showed.** Producers were refused 2,500 times for too few replicas ([fairness](fairness.md)). That run has not been repeated.

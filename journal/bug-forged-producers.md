@@ -4,6 +4,8 @@
 
 **What is left:** Without logins, or among the clients of one user, a writer can still fence others' producers, or forge a flood after which new ones are refused. So can one pair of users in 4,095. Nothing that was acknowledged is lost. Give each application a user of its own. `producer_budget::without_logins_a_forged_flood_gets_no_new_producer_refused` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
 A writer forged 250,000 producer ids, dated 50 minutes ahead, and ten of ten new honest producers were then refused in that partition. The bounds on evicted producers took ids and dates at their word.

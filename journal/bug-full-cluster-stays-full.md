@@ -4,6 +4,8 @@
 
 **What is left:** On btrfs or ZFS, or after a burst, a cluster whose disks are all full may not be able to free room. Use ext4, and heed the alert for disks that fill. `full_disks_that_keep_no_reserve_can_be_freed` is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Deleting needs a little room, which a reserved file gives only where shortening a file frees its blocks at once ([full-disks](full-disks.md#limits)).

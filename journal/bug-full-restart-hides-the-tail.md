@@ -4,6 +4,8 @@
 
 **What is left:** If both replicas restart just as one of them has no room for the last write, they refuse their latest offset until there is room. A shorter retention makes it. `the_end_is_known_although_both_restart_with_a_write_that_b_has_no_room_for` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the simulator's seeds, as [room](room.md#the-overhang) tells, though the limit was known before.
 
 A leader cuts writes that a needed follower has no room for. If both restart before that, those writes are neither cut nor served ([room](room.md#the-overhang)).

@@ -4,6 +4,8 @@
 
 **What is left:** Dozens of hostile users who begin together, with requests that are short and yet take long, each get one such request in before another user's write. That can take seconds. Replication goes on between them. `nor_do_they_with_short_requests_that_take_long` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Each user's long requests could take a quarter of the data thread, so four users filled each other's pauses, and replication waited for a long request in every turn.

@@ -5,6 +5,8 @@
 **What is left:** If a broker is short of processor time while a stranger floods it over thousands of connections, a new connection waits 3 s or more for its first answer. Standing connections go on, and nothing is lost. Give brokers cores of their own, and keep strangers from their ports.
 The case of this name is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** an independent check of the promises, at `4cce615`.
 
 **How it showed.** The storms 940601 and 910612 failed `writes_go_on_through_restarts_and_attacks` at a load average of 200, as 910601 had at `d6bdc8e`. Their probes connect anew for each write. Some of the gaps were the prober's own pauses, and eleven in 910612 are only partly explained.

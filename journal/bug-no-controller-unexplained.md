@@ -4,6 +4,8 @@
 
 **What is left:** Voters that get the processor only once a second or less can leave brokers without a controller for over 25 s, as in one run of 1,000 brokers on one machine. Give the voters CPU of their own. `starvation::voters_whose_turns_take_seconds_give_word_of_a_controller` is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** a run of 1,000 brokers, before the survey of `a6a1108` listed it.
 
 Two causes of such waits were found and mended afterwards ([starved-voters](starved-voters.md)). That run was not repeated, so we do not know that they were its causes. No fix was tried in this round.

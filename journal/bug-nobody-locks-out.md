@@ -4,6 +4,8 @@
 
 **What is left:** Strangers at more addresses than there are places (an eighth of a full broker's connections) still push out a login that is slower than they are, if the broker has seen no login from its address since it started. They can do that to any TLS handshake. Nothing is lost, and standing connections go on; a firewall avoids it. `nor_does_a_flood_from_more_addresses_than_there_are_places` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** not recorded. The survey of `a6a1108` lists it as reported of later work.
 
 A user without rights filled a broker with idle connections, and strangers that connected over and over then pushed out every login. At the limit, strangers evicted each other whatever their address.

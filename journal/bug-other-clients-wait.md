@@ -4,6 +4,8 @@
 
 **What is left:** KafkaJS and kafka-go wait 10 to 25 s through a rack's loss, and report errors, even with floating addresses. On saturated cores, Sarama's consumers have waited up to 27 s, which no test shows. The case `other-clients-wait` shows it for KafkaJS, and is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** runs of other clients through a rack's loss.
 
 [clients.md](../docs/clients.md) has the runs. The waits are those clients' own pauses after an error. No fix was tried in this round.

@@ -4,6 +4,8 @@
 
 **What is left:** A flood at the peer port still takes processor time, and a controller that it starves for a second is replaced. While it keeps the kernel's queue full, no new connection between brokers gets through, and a stalled broker seems dead to a voter that has no connection each way with it. Keep that port behind a firewall. `nor_is_one_with_which_there_is_no_standing_connection` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** a run of the fault tests. The survey of `a6a1108` lists it as reported of later work.
 
 It was seen in one of 16 runs of the fault test, on a machine that was far short of cores ([scheduler](scheduler.md#a-second-round)).

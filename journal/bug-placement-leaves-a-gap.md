@@ -4,6 +4,8 @@
 
 **What is left:** In about one in 6,000 random clusters of up to 98 brokers, balancing still moves a copy or two at once after a small topic is made. Nothing is lost, and nothing need be done. `placement::nor_does_the_last_of_many_small_topics` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** the survey of `a6a1108`, from runs of the tests.
 
 **How it showed.** `placement::topics_on_even_racks_are_balanced_and_need_no_repair` drew fresh inputs, and failed in 16 of 620 runs. On 24 brokers in four racks,

@@ -4,6 +4,8 @@
 
 **What is left:** If a follower is proposed in the seconds before its leader notices that the controller is gone, and then dies, writes are refused until either is back. Nothing is lost. `lost_leaders::a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
 Without a controller, a follower that was out of sync caught up and then died. No write was taken for all 25 s of the case, though the whole in-sync set answered. The leader had proposed it, and had to wait for it until

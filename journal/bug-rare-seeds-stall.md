@@ -4,6 +4,8 @@
 
 **What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Three that are not mended look like faults of the checks. In a fourth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the simulator's fresh seeds.
 
 Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The three faults of the system have scripts that were seen to fail without the fix.

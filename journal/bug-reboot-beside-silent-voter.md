@@ -4,6 +4,8 @@
 
 **What is left:** If no voter can be spared, those that are away are silent, and another loses power or its machine crashes, there is no controller until the silent return, or an operator runs `shoal gone`. Nothing is lost. Once a silent voter is known to be dead, set `silent.voter.wait.ms=0`. `going_on::a_voter_survives_a_power_cut_while_another_is_silent` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the developers, as what remains of [crash-beside-silent-voter](bug-crash-beside-silent-voter.md) and three like it.
 
 This is what remains of [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [anchors-window](bug-anchors-window.md), [two-clean-stops](bug-two-clean-stops.md) and [stop-during-change-of-voters](bug-stop-during-change-of-voters.md): their stories, with a

@@ -4,6 +4,8 @@
 
 **What is left:** A live voter behind a firewall that refuses connections does not count towards a majority until it is taken back. Nothing is lost. Drop such packets, and do not reject them. `anchors::a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 A refused knock is taken for a process that has exited, and the quorum then rests on the other voters ([needless-stops](needless-stops.md)).

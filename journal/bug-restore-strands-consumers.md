@@ -5,6 +5,8 @@
 **What is left:** After brokers are restored from a backup, or a topic whose leaders had changed is deleted and made again, a running consumer may silently read nothing more from it. That was seen of Java in both cases, and of librdkafka in the second. Nothing is lost. Restart the clients.
 The cases `restore-strands-consumers` and `recreated-topic-strands-consumers` are expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** an independent check of the fix of [two-histories-one-epoch](bug-two-histories-one-epoch.md), at `e117f71`.
 
 **How it showed.** After a cold restore in which no record was lost, a running Java consumer read 13 of 20 partitions, with no error. Now that all partitions draw together, it reads all or none. After a topic was made again it read none, and nor did a new consumer of its group.

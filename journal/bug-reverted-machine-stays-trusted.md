@@ -4,6 +4,8 @@
 
 **What is left:** A broker that is reverted to a snapshot with its memory is still trusted if it had written for less than about a second since, or for less than 21 s if the controller has changed too, until a witness that remembers pings it. If it leads just then, and no trusted follower can show what it lacks, those records are lost. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** the survey of `a6a1108`, by reading.
 
 A virtual machine that is put back to a snapshot with its memory goes on as the same run. It stayed trusted with an old disk, and could succeed its leader or vote in full. This was found by reading, and a script then showed it.

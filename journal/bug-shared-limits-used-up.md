@@ -4,6 +4,8 @@
 
 **What is left:** The clients of one user, and all clients of a broker without logins, can use up the room for groups, fetch sessions and admin requests for each other. Five hostile users leave each other user only its equal part, which is small among thousands. A user who may create topics can stall a broker by making very many. Give each application a user of its own, and rights sparingly. `limits::many_groups_leave_room_for_a_small_one` is expected to fail.
 
+**Met:** under attack.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 The limits on fetch sessions, on admin requests and on groups were for the whole broker, and the controller took admin requests in the order of their arrival.

@@ -4,6 +4,8 @@
 
 **What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this while its peers are slow too, or its own syncs are late. `shoal status` says Failing meanwhile, and names it. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** an independent check, in the storm.
 
 **How it showed.** An independent check found it at `0272723`, in the storm with seed 610321 on three brokers, on a very busy machine. Each write to the controller's write-ahead log took 400 ms,

@@ -4,6 +4,8 @@
 
 **What is left:** If the connections of a broker with half a second of delay are made anew, `/readyz` fails on it, and for a second or two on the brokers beside it. In one run it failed on those for tens of seconds, which we could not make happen again. Nothing is lost. Do not restart a broker for failing `/readyz`. `slow_brokers::nor_while_those_of_a_much_slower_one_are` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** the audit.
 
 **How it showed.** The audit saw this in two runs on three brokers, on a busy machine: twice with seed 520314, and 56 times with seed 520334. While one broker was slow, `/readyz` said `catching_up` on that one and, in the second run, on the other two.

@@ -4,6 +4,8 @@
 
 **What is left:** While the disks of most voters are late themselves, nobody is demoted for late work. A leader whose disk crawls gives up a partition only once its writes have been overdue for 5 s, and keeps the rest. Give the voters disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 **How it showed.** With every turn of the voters taking 350 to 700 ms, a broker that had lost power was never fenced, and one whose journal hung was never demoted.

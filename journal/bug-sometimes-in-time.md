@@ -4,6 +4,8 @@
 
 **What is left:** A broker whose late jobs have breaks of more than 150 ms between them is judged only against its peers, and may keep writes waiting for up to 3 s at a time. So is one whose data thread is late in that way, whatever the breaks. Drain it. `open_bugs::sometimes_in_time` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 **How it showed, and the cause.** A stall ended with any job that was on time ([useless-brokers](useless-brokers.md), [calm](calm.md)). A leader whose journal worked for a tenth of a second in every two kept its partition for good.

@@ -4,6 +4,8 @@
 
 **What is left:** Where control threads wait half a second for a core again and again, a broker that cannot hear, or whose disk hangs, leads for 4 to 5 s in the mean, and now and then for more than the 6 s that are promised. Nothing is lost. Give brokers cores of their own. `open_bugs::starved_failover_is_late` is expected to fail.
 
+**Met:** in overload.
+
 **Found by:** a run of the tests.
 
 **How it showed.** The fault test `a_broker_that_sends_but_cannot_hear_is_replaced_within_six_seconds` failed two runs of the suite beside other work, with 7.0 and 8.4 s.

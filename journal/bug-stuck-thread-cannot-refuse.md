@@ -4,6 +4,8 @@
 
 **What is left:** A broker whose data thread is stuck sends no Kafka error. Its clients' connections are closed once it has been fenced, after about 4 s, and without a controller they wait for their own time-outs. Nothing is lost. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
 
+**Met:** in one fault.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 **The cause.** The data thread owns the clients' sockets, so no other thread can answer on them. Its clients used to wait out their time-outs, 30 s for a stock producer, though others led after 3 s.

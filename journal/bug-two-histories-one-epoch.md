@@ -4,6 +4,8 @@
 
 **What is left:** If most brokers are put back to a backup and one that was not returns later, the two histories still have the same leader epochs about once in a thousand restores, and more often if leaders changed often since the backup. Copies that count as in sync then differ, and records written after the restore can turn into others. Wipe the whole disk of a broker that was not put back, once you have copied what you need of it. `failover::and_never_the_same_one_twice` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** an independent check of the operator's tools, at `4cce615`.
 
 **How it showed.** Four brokers of five were put back to a cold snapshot, and took new writes. The fifth returned late with 100 records of the lost history, and was vouched for as it was. Two in-sync replicas then held different

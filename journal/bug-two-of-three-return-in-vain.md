@@ -4,6 +4,8 @@
 
 **What is left:** If three replicas lose power a moment apart, the first may be dropped from the in-sync set. If only it and one other return, the partition waits for the third or for `shoal force-leader`, though both have every record. Nothing is lost. `open_bugs::two_of_three_return_in_vain` is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** an independent check of the promises.
 
 With half a second between the deaths it showed in three runs of three, and with all three killed at once in five of ten.

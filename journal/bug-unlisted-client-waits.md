@@ -4,6 +4,8 @@
 
 **What is left:** With floating addresses, a client that connects to a broker which is stalled for over 40 ms, and which then loses power, gets no tickle and waits for its own time-out. So can one at the very end of its TLS handshake. Nothing is lost. The case `unlisted-client-waits` shows it, and is expected to fail.
 
+**Met:** in rare faults.
+
 **Found by:** a run of the tests.
 
 A quiet Java producer in `stock_clients` once waited 38 s, while brokers' turns took up to 400 ms. We take it that it had just connected. The kernel acknowledges a newcomer's first request at once, but the

@@ -149,13 +149,14 @@ fn an_outdated_copy_is_no_successor_and_keeps_its_records_if_its_leader_dies_mid
         sim.force_leader(&partition).await.unwrap();
         sim.start(B);
         sim.expect(FAILOVER, "it has begun", || {
-            shoal_base::marks::times_reached("storage: an outdated segment is replaced") > 0
+            shoal_base::marks::times_reached("storage: a part of an outdated segment is fetched") > 0
         })
         .await;
         sim.cut_power(A);
         sim.sleep(FOR_GOOD).await;
         assert_ne!(sim.leader_of(&partition), Some(B));
-        assert!((1..100).contains(&sim.records_on_disk(B, &partition)));
+        let held = sim.records_on_disk(B, &partition);
+        assert!((1..100).contains(&held), "{held}");
         sim.start(A);
         sim.settle().await;
         assert_both_hold_the_backup(sim, &partition).await;

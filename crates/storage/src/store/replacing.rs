@@ -270,6 +270,7 @@ impl Store {
                 self.put_in_place(now, id, draft);
                 return Ok(());
             } else if still_suits {
+                mark!("storage: a part of an outdated segment is fetched");
                 replacement.draft = Some(draft);
                 return Ok(());
             }
