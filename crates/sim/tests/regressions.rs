@@ -316,11 +316,13 @@ fn a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log() {
                     producer.enqueue(10).await;
                 }
                 producer.work_for(ms(200)).await;
+                let killed = sim.image().broker(leader).unwrap().incarnation();
                 replicas.iter().for_each(|&broker| sim.crash(broker));
                 sim.delay_jobs(leader, JobKind::Reads, HANG);
                 replicas.iter().for_each(|&broker| sim.start(broker));
                 let leads_suspects = || {
                     sim.leader_of(&partition) == Some(leader)
+                        && sim.image().broker(leader).unwrap().incarnation() != killed
                         && followers
                             .iter()
                             .all(|&it| standing(sim, &partition, it) == Some(Standing::Suspect))

@@ -205,7 +205,12 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
             let json = serde_json::to_vec(&question).unwrap();
             attempt.visit(EnvelopeRequest::default().with_request_data(json.into()));
             let Outcome { refused, reached_controller, answer } = attempt.outcome;
-            assert_eq!((refused, reached_controller), (!is_allowed, is_allowed), "{question:?}: {answer}");
+            // Voters are excused where there is no controller. Here none is absent.
+            let was_heard = match question {
+                Question::Excuse { .. } => answer.contains("That absence has ended"),
+                _ => reached_controller,
+            };
+            assert_eq!((refused, was_heard), (!is_allowed, is_allowed), "{question:?}: {answer}");
         }
     }
 }

@@ -278,8 +278,10 @@ fn a_missing_topic_is_named_once_and_only_so_many_in_an_hour() {
     let before = world.image.last_event();
     for name in ["topic0", "tirps", "tirps"] {
         world.send(0, Request::ReportMissingTopic(name.into()));
+        world.run(1);
     }
     assert!(world.image.last_event() == before + 1 && world.last_event().contains("topic tirps"));
     (0..100).for_each(|number| world.send(0, Request::ReportMissingTopic(format!("t{number}"))));
+    world.run(1);
     assert_eq!(world.image.last_event(), before + 20);
 }

@@ -196,8 +196,10 @@ fn a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins()
         sim.pause(A);
         sim.expect(secs(60), "it is forgotten", || sim.image().broker(A).is_none()).await;
         sim.resume(A);
-        let has_rejoined = || sim.image().broker(A).is_some_and(|it| it.incarnation() != run && !it.draining);
-        sim.expect(FAILOVER, "it registers as a new broker", has_rejoined).await;
+        let has_rejoined = || sim.image().broker(A).is_some_and(|it| it.incarnation() != run && it.draining);
+        sim.expect(FAILOVER, "it registers as a new broker, and stays drained", has_rejoined).await;
+        sim.cancel_drain(A).await.unwrap();
+        assert!(!sim.image().broker(A).unwrap().draining);
     });
 }
 

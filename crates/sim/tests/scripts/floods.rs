@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kafka_protocol::messages::ApiKey;
+use shoal_metadata::EventKind;
 use shoal_node::Tenant;
 use shoal_sim::{Flood, JobKind, Junk, Producer, Setup, Sim, ms, script, secs};
 use shoal_storage::Limits;
@@ -113,7 +114,9 @@ fn whatever_is_sent_without_rights_changes_nothing_and_keeps_nobody_waiting() {
 #[test]
 fn long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk() {
     script(Setup { storage: Limits::default(), disk_delay: ms(1) / 2, ..Setup::of(3) }, async |sim| {
-        let (load, last_event) = (Load::placed(sim).await, sim.image().last_event());
+        // The flood asks for a topic that does not exist, which an event of its own tells.
+        let events = || sim.image().events().filter(|it| it.kind != EventKind::MissingTopic).count();
+        let (load, earlier_events) = (Load::placed(sim).await, events());
         let victim = sim.all_but(&[sim.controller().unwrap()])[0];
         sim.slow_processor(victim, SLOWNESS / 2);
         let junk = vec![Junk::HugeList];
@@ -126,7 +129,7 @@ fn long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk() {
             reconnecting: 0.0,
         };
         sim.spawn(async move |sim| sim.flood(victim, &flood, secs(30)).await);
-        sim.expect_throughout(secs(15), "nothing happens", || sim.image().last_event() == last_event).await;
+        sim.expect_throughout(secs(15), "nothing happens", || events() == earlier_events).await;
         assert_eq!(sim.load_of(victim).busiest.map(|it| it.tenant), Some(mallory().to_string()));
 
         sim.delay_jobs(victim, JobKind::Journal, ms(450));

@@ -110,8 +110,10 @@ fn partitions_that_refuse_writes() {
     expect![[r#"
         Failing. Writes are refused on 3 of 6 partitions.
 
-        - No leader for 1 partition; orders-3 is waiting for broker 3 or broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
-          Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.
+        - Restarted copies wait for brokers 3, 4, which may hold more.
+          Bring back what is missing, or go on without it: `shoal gone 3 4`. That loses any acknowledged write that the other disks have forgotten, as after a return to a snapshot.
+        - No leader for 1 partition; orders-3 is waiting for broker 3 and broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
+          They can be neither written nor read meanwhile.
         - Too few copies with disk space to take writes on 1 partition.
           Delete a topic, shorten retention or grow the disks. The first two work with no byte free.
         - Too few copies in sync to take writes on 1 partition.
