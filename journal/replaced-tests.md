@@ -776,6 +776,15 @@ So it is **narrower.** An independent check read it, and found that justified.
 | Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Acceptable, says an independent check, by reading: no test is changed, and none can hang. But crowding is how [a late failover](bug-starved-failover-is-late.md) was found, so that cover is lost on a starved machine. |
 | The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | As strict, says the same check. |
 
+## Where the eight roots and the configs met
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | Not yet checked. |
+| `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | Not yet checked. |
+| `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
+| The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
