@@ -23,6 +23,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
 - [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
+- [backlog-rig](backlog-rig.md): timing old data beside Kafka, with a delay between brokers.
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.

@@ -33,6 +33,7 @@ name a task:
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity SYSTEM  find the highest rate that three brokers hold (see docs/capacity.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
+  cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see yardstick/README.md)
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)
   cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/endurance.md)";
@@ -68,7 +69,8 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "capacity" => measure("yardstick/capacity", rest),
         Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
-        Some((task, rest)) if task == "endure" => endure(rest),
+        Some((task, rest)) if task == "backlog" => measure_with_librdkafka("yardstick/backlog", rest),
+        Some((task, rest)) if task == "endure" => measure_with_librdkafka("scale/endure", rest),
         Some((task, rest)) if task == "retention" => retention(rest).map(|()| ExitCode::SUCCESS),
         _ => bail!(USAGE),
     }
@@ -94,9 +96,9 @@ fn measure(script: &str, arguments: &[String]) -> Result<ExitCode> {
     Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
 }
 
-fn endure(arguments: &[String]) -> Result<ExitCode> {
+fn measure_with_librdkafka(script: &str, arguments: &[String]) -> Result<ExitCode> {
     tools::fetch_python_client()?;
-    measure("scale/endure", arguments)
+    measure(script, arguments)
 }
 
 fn compare(arguments: &[String]) -> Result<ExitCode> {

@@ -18,6 +18,8 @@ const PYTHON: Tool = ("python3", "python3");
 const PIP: Tool = ("pip3", "python3-pip");
 const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
+const COMPILER: Tool = ("c++", "g++");
+const KCAT: Tool = ("kcat", "kcat");
 const FOR_TESTS: &[Tool] = &[
     JDK,
     MAVEN,
@@ -27,8 +29,8 @@ const FOR_TESTS: &[Tool] = &[
     PIP,
     NFT,
     ("haproxy", "haproxy"),
-    ("c++", "g++"),
-    ("kcat", "kcat"),
+    COMPILER,
+    KCAT,
     ("chromium", "chromium"),
     ("promtool", "prometheus"),
     ("curl", "curl"),
@@ -36,7 +38,7 @@ const FOR_TESTS: &[Tool] = &[
     ("npm", "npm"),
     ("go", "golang-go"),
 ];
-pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT];
+pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT, COMPILER, KCAT];
 
 /// Everything that the tests need.
 pub fn fetch() -> Result<()> {

@@ -1,0 +1,73 @@
+"""A partition in which every key was written twice, and which is then made a compacted one."""
+
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from backlogs.session import Json, Session
+
+SEGMENT_BYTES, QUIET_S = 32 << 20, 5
+CONFIG = {"segment.bytes": SEGMENT_BYTES, "min.cleanable.dirty.ratio": 0.01}
+
+
+def write_twice(session: Session, replicas: list[int]) -> None:
+    """The second time, one key in a hundred is deleted. Large records then close the last segment."""
+    keys = session.row.size
+    session.create({"keyed": [replicas]}, CONFIG)
+    session.write("keyed", records=2 * keys, keys=keys, tombstone_every=100, bytes=50, settings={"batch.size": 200_000})
+    large = SEGMENT_BYTES // 100_000 + 1
+    session.write("keyed", records=large, keys=large, key_prefix="last-", bytes=100_000)
+
+
+def compact_until_quiet(session: Session) -> Json:
+    """Neither system says that it has finished, so this waits until the brokers have stopped reading."""
+    used, began, read_mb = session.usage(), time.monotonic(), 0.0
+    figures = {"s": 0.0} | used()
+    for broker in session.brokers:
+        broker.peak_mb = 0
+    session.java("configure", topic="keyed", config={"cleanup.policy": "compact"})
+    while time.monotonic() < began + figures["s"] + QUIET_S:
+        time.sleep(0.05)
+        now = used()
+        if now["read_mb"] > read_mb + 0.5:
+            figures = {"s": time.monotonic() - began} | now
+        read_mb = now["read_mb"]
+    return figures | {"peak_mb": max(it.peak_mb for it in session.brokers)}
+
+
+def compact(session: Session) -> Iterator[Json]:
+    keys = session.row.size
+    write_twice(session, [0])
+    session.empty_page_cache()
+    figures = compact_until_quiet(session)
+    old_values = session.check("keyed", compacted_below=keys)["superseded"]
+    yield figures | {"removed_percent": 100 - 100 * old_values / keys}
+
+
+def compact_beside_writers(session: Session) -> Iterator[Json]:
+    write_twice(session, [0, 1, 2])
+    with session.live_writers() as live:
+        yield {"s": compact_until_quiet(session)["s"]} | live()
+    session.check("keyed", compacted_below=session.row.size)
+
+
+def owed(session: Session) -> Iterator[Json]:
+    """The preferred leader is away while the others compact, and is made the leader as soon as it can be."""
+
+    def leads() -> bool:
+        session.java("elect")
+        return session.partitions()["keyed", 0].leader == 2
+
+    write_twice(session, [2, 0, 1])
+    clients = {kind: session.client(kind) for kind in session.row.clients}
+    for client in clients.values():
+        session.read("keyed", client, seconds=0.5)
+    with session.cluster.stop(session.brokers[2:]):
+        compact_until_quiet(session)
+    session.expect("broker 2 to answer", lambda: session.live_brokers(2))
+    leads_after_s = session.seconds_until(leads)
+    with ThreadPoolExecutor() as pool:
+        readers = pool.map(lambda it: session.check("keyed", by=it, compacted_below=session.row.size), clients.values())
+        for kind, reader in zip(clients, readers):
+            waits = {"longest_wait_s": reader["longest_s"], "leads_after_s": leads_after_s, "read_s": reader["s"]}
+            yield {"client": kind} | waits | {"old_values": reader["superseded"]}

@@ -1,0 +1,81 @@
+"""What the rows time of Client.java, through librdkafka: reading, and writing one record at a time."""
+
+import json
+import os
+import sys
+import time
+from array import array
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from zlib import crc32
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+
+Json = dict[str, Any]
+BOOTSTRAP, LEDGERS = {"bootstrap.servers": sys.argv[1], "log_level": 0}, Path(sys.argv[2])
+waits_ms: list[float] = []
+
+
+def write(call: Json) -> Json:
+    assert call["one_by_one"] and call["partitions"] == 1
+    producer = Producer(BOOTSTRAP | call["settings"])
+    reports: list[Any] = []
+    with open(LEDGERS / f"{call['topic']}-0", "ab") as ledger:
+        for _ in range(call["records"]):
+            value, began = os.urandom(call["bytes"]), time.monotonic()
+            producer.produce(call["topic"], value, on_delivery=lambda _, message: reports.append(message))
+            while not reports:
+                producer.poll(1)
+            waits_ms.append((time.monotonic() - began) * 1000)
+            report = reports.pop()
+            assert not report.error() and report.offset() == ledger.tell() // 4, (report.error(), report.offset())
+            ledger.write(array("I", [crc32(value)]))
+    return {}
+
+
+def waits(call: Json) -> Json:
+    since = sorted(waits_ms)
+    waits_ms.clear()
+    return {"p50_ms": since[len(since) // 2], "p99_ms": since[len(since) * 99 // 100], "records": len(since)}
+
+
+def read(call: Json) -> Json:
+    with ThreadPoolExecutor(len(call["ranges"])) as pool:
+        return {"readers": list(pool.map(lambda share: read_share(call, *share), call["ranges"]))}
+
+
+def read_share(call: Json, first: float, last: float) -> Json:
+    topic, compacted = call["topic"], call["compacted_below"]
+    sums = [array("I", (LEDGERS / f"{topic}-{it}").read_bytes()) for it in range(call["partitions"])]
+    consumer = Consumer(BOOTSTRAP | {"group.id": "unused", "enable.auto.commit": False} | call["settings"])
+    consumer.list_topics(topic)
+    began = latest = time.monotonic()
+    deadline, longest, superseded, size = began + call["seconds"], 0.0, 0, 0
+    while True:
+        due, end = ([int(len(it) * share) for it in sums] for share in (first, last))
+        consumer.assign([TopicPartition(topic, *it) for it in enumerate(due)])
+        unfinished = sum(a < b for a, b in zip(due, end))
+        while unfinished and time.monotonic() < deadline:
+            polled, now = consumer.consume(500, 0.005), time.monotonic()
+            longest, latest = max(longest, now - latest), now if polled else latest
+            for record in polled:
+                assert not record.error(), record.error()
+                p, offset, value = record.partition(), record.offset(), record.value() or b""
+                if due[p] >= end[p]:
+                    continue
+                assert due[p] <= offset <= max(due[p], compacted), f"{topic}-{p} gave offset {offset} for {due[p]}"
+                found = crc32(value, crc32(record.key() or b""))
+                assert sums[p][offset] in (0, found), f"{topic}-{p} has another record at {offset}"
+                superseded, size, due[p] = superseded + (offset < compacted), size + len(value), offset + 1
+                unfinished -= due[p] >= end[p]
+        if not call["again"] or time.monotonic() >= deadline:
+            break
+    seconds = time.monotonic() - began
+    consumer.close()
+    return {"s": seconds, "longest_s": longest, "superseded": superseded, "bytes": size, "whole": not unfinished}
+
+
+for line in sys.stdin:
+    asked = json.loads(line)
+    print(json.dumps({"write": write, "waits": waits, "read": read}[asked["verb"]](asked)), flush=True)

@@ -1,0 +1,25 @@
+"""Every row, at its small size."""
+
+from backlogs import compacting, moving, reading, writing
+from backlogs.session import Row
+
+ROWS = {
+    "crowd": Row("16 consumers replay 200 MB of one partition from a slow disk", reading.crowd, 200, slow_reads=True),
+    "replay-100": Row("a cold replay of 200 MB: 100 partitions, batches of 900 KB", reading.replay, 200, 100, 900),
+    "replay-1000": Row("the same with 1,000 partitions and batches of 20 KB", reading.replay, 200, 1000, 20),
+    "behind": Row("a consumer is 200 MB behind, with zones 2 ms apart", reading.behind, 200, ms=2),
+    "behind-20": Row("the same with 20 partitions", reading.behind, 200, 20, ms=2),
+    "behind-far": Row("one partition, and a follower 40 ms away", reading.behind, 200, ms=2, far_ms=40),
+    "rebuild": Row("a wiped broker gets 300 MB of one-record batches", moving.rebuild, 300, 12, 0),
+    "rebuild-zones": Row("the same with zones 2 ms apart", moving.rebuild, 300, 12, 0, ms=2),
+    "rebuild-far": Row("the same 40 ms away", moving.rebuild, 300, 12, 0, ms=2, far_ms=40),
+    "rebuild-full": Row("batches of 500 KB, with zones 2 ms apart", moving.rebuild, 300, 12, 500, ms=2),
+    "away": Row("a follower 40 ms away misses 2 s of 30 MB a second", moving.away, 2, ms=2, far_ms=40),
+    "drain": Row("200 replicas of one record leave a broker", moving.drain, 200, brokers=4),
+    "leaders": Row("a restarted broker leads its third of 2,000 partitions again", moving.leaders, 2000),
+    "compact": Row("a million keys, each written twice, are compacted", compacting.compact, 10**6),
+    "compact-live": Row("the same on three copies, beside writers", compacting.compact_beside_writers, 10**6),
+    "owed": Row("a leader that owes a compaction of 300,000 keys is read", compacting.owed, 300_000),
+    "lines": Row("`shoal produce` and kcat write 200,000 lines", writing.lines, 200_000, 6),
+    "lone": Row("a producer awaits each of 200 records, with zones 2 ms apart", writing.lone, 200, ms=2),
+}
