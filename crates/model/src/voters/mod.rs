@@ -152,8 +152,9 @@ impl Model for Voters {
         let old_memos = next.voters.iter().filter(|voter| voter.has_old_memo).count();
         // What a minority can forget for good was never safely decided.
         let is_majority = usize::from(next.rollbacks + next.returns) >= self.majority();
-        let is_ruled_out = self.keeps(Rule::SomebodyRemembers) && forgets && is_majority && !next.is_remembered()
-            || self.keeps(Rule::FewMemosGoBack) && old_memos >= self.majority();
+        let is_ruled_out =
+            self.keeps(Rule::SomebodyRemembers) && forgets && is_majority && !next.is_remembered()
+                || self.keeps(Rule::FewMemosGoBack) && old_memos >= self.majority();
         (!is_ruled_out).then_some(next)
     }
 
