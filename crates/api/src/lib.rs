@@ -306,6 +306,7 @@ impl Api {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,

@@ -22,6 +22,7 @@ const BASE_SEQUENCE: usize = 53;
 const RECORD_COUNT: usize = 57;
 
 const LOG_APPEND_TIME: u8 = 1 << 3;
+const CONTROL: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -96,6 +97,11 @@ impl<'a> BatchHeader<'a> {
 
     pub fn has_log_append_time(self) -> bool {
         self.attributes() & i16::from(LOG_APPEND_TIME) != 0
+    }
+
+    /// Whether it holds the marker of a transaction.
+    pub fn is_control(self) -> bool {
+        self.attributes() & i16::from(CONTROL) != 0
     }
 
     pub fn base_timestamp(self) -> i64 {

@@ -19,6 +19,8 @@ pub struct Retention {
     pub compaction_lag: Duration,
     /// How long a record may wait for compaction, unless `compaction_lag` still protects its segment.
     pub longest_compaction_lag: Duration,
+    /// A pass is worth it once so many parts in a million of the log are new.
+    pub least_dirty_ppm: u32,
     /// How long a tombstone outlives the values that it replaced.
     pub tombstone_life: Duration,
     pub segment_bytes: u64,
@@ -38,6 +40,7 @@ impl Default for Retention {
             compact: false,
             compaction_lag: Duration::ZERO,
             longest_compaction_lag: Duration::from_millis(i64::MAX as u64),
+            least_dirty_ppm: 500_000,
             tombstone_life: DAY,
             segment_bytes: 1 << 30,
             segment_age: 7 * DAY,

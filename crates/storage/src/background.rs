@@ -17,6 +17,7 @@ use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::checkpoint::{self, Checkpoint};
+use crate::journal::Wipe;
 use crate::memo::Memo;
 use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
 use crate::trouble::Trouble;
@@ -50,6 +51,7 @@ enum Step {
     Create(String),
     /// Cuts a file to this size.
     Shrink(&'static str, u64),
+    Wipe(Wipe),
     Sync(String),
     SyncNames,
     Bookmark(Bookmark),
@@ -60,6 +62,8 @@ enum Step {
         checkpoint: Option<Box<Checkpoint>>,
         bytes: Vec<u8>,
         copies: Vec<usize>,
+        /// Whether zeros follow it, over all that earlier ones have left.
+        is_padded: bool,
     },
 }
 
@@ -147,12 +151,17 @@ impl Background {
     }
 
     /// The checkpoint must name no piece that has not been handed in.
-    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint, memo: &Memo) {
+    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint, memo: &Memo, is_padded: bool) {
         let memo = Step::Memo(memo.clone(), checkpoint.replay_from.frames_before());
         let copies = vec![1 - self.first_copy, self.first_copy];
-        let save = Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies };
+        let save =
+            Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies, is_padded };
         let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
         self.checkpoint = syncs.chain([Step::SyncNames, save, memo]).collect();
+    }
+
+    pub fn wipe_with_checkpoint(&mut self, wipes: impl Iterator<Item = Wipe>) {
+        self.checkpoint.extend(wipes.map(Step::Wipe));
     }
 
     /// Has a file cut once the checkpoint in progress is saved.
@@ -242,7 +251,7 @@ impl Step {
         match self {
             Self::Write(piece) => format!("{} or its index", piece.file.log_name()),
             Self::Create(name) | Self::Sync(name) => name.clone(),
-            Self::Shrink(name, _) => (*name).to_owned(),
+            Self::Shrink(name, _) | Self::Wipe(Wipe { name, .. }) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
             Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::Memo(..) => "the folder".to_owned(),
         }
@@ -285,6 +294,7 @@ impl Step {
                 file.resize(*size).map_err(Trouble::Passing)?;
                 file.sync().map_err(Trouble::Fatal)
             }
+            Self::Wipe(wipe) => wipe.run(disk),
             Self::Sync(name) => match disk.open_existing(name) {
                 Ok(file) => file.sync().map_err(Trouble::Fatal),
                 Err(error) => unless_gone(error),
@@ -298,11 +308,14 @@ impl Step {
                 memo.note(disk, *frames);
                 Ok(())
             }
-            Self::Save { checkpoint, bytes, copies } => {
+            Self::Save { checkpoint, bytes, copies, is_padded } => {
                 if let Some(checkpoint) = checkpoint.take() {
                     *bytes = checkpoint.encode();
                 }
                 while let Some(&copy) = copies.last() {
+                    if *is_padded {
+                        checkpoint::pad_for_copy(disk, copy, bytes).map_err(Trouble::Passing)?;
+                    }
                     checkpoint::write_copy(disk, copy, bytes)?;
                     copies.pop();
                 }

@@ -33,6 +33,9 @@ pub(crate) struct Checkpoint {
     /// Of the logs that have been compacted, or are of a later generation than the first.
     #[serde(deserialize_with = "or_default")]
     pub provenances: Vec<(PartitionId, Provenance)>,
+    /// The uptime at the oldest deletion that has yet to be erased.
+    #[serde(deserialize_with = "or_default")]
+    pub unerased_since_ms: Option<u64>,
 }
 
 impl Checkpoint {
@@ -46,6 +49,7 @@ impl Checkpoint {
         logs: Vec::new(),
         further_damage: Vec::new(),
         provenances: Vec::new(),
+        unerased_since_ms: None,
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
@@ -103,6 +107,11 @@ impl Checkpoint {
         }
         Ok(())
     }
+}
+
+pub(crate) fn pad_for_copy(disk: &dyn Disk, copy: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
+    bytes.resize(bytes.len().max(disk.open(COPIES[copy])?.size()? as usize), 0);
+    Ok(())
 }
 
 pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8]) -> Result<(), Trouble> {

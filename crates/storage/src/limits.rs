@@ -35,7 +35,7 @@ pub struct Limits {
     pub(crate) shared_file: u64,
     /// Bytes of a segment for each entry of its index.
     pub(crate) index_interval: u64,
-    /// Memory for the keys of one pass of compaction. A log with more new keys takes more passes.
+    /// Memory for the keys of one pass of compaction. Further ones go to a scratch file.
     pub(crate) keys: u64,
     /// Bytes that compaction reads in one job.
     pub(crate) slice: u64,
@@ -43,6 +43,9 @@ pub struct Limits {
     pub(crate) producers_of_a_log: u64,
     /// How long a segment that lies mostly before its log's start is left, before the rest of it is copied.
     pub(crate) trim_delay: Duration,
+    /// An erasure waits a second for so many bytes that it would write, and at least for this delay.
+    pub(crate) erased_a_second: u64,
+    pub(crate) erasure_delay: Duration,
     /// From a start to the first scrub. The time of earlier runs counts too, since the broker may soon restart again.
     pub(crate) first_scrub_pause: Duration,
     /// From the end of one scrub to the start of the next.
@@ -72,6 +75,8 @@ impl Default for Limits {
             slice: MB,
             producers_of_a_log: 16 * MB,
             trim_delay: Duration::from_secs(60),
+            erased_a_second: MB,
+            erasure_delay: Duration::from_secs(60),
             first_scrub_pause: Duration::from_secs(300),
             scrub_pause: Duration::from_secs(3600),
             margin: 8 * MB,
@@ -101,6 +106,8 @@ impl Limits {
             slice: 512,
             producers_of_a_log: 64 * KB,
             trim_delay: Duration::from_secs(3),
+            erased_a_second: 16 * KB,
+            erasure_delay: Duration::from_secs(3),
             first_scrub_pause: Duration::from_secs(8),
             scrub_pause: Duration::from_secs(8),
             margin: 32 * KB,

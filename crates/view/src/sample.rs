@@ -49,6 +49,8 @@ pub struct Load {
     /// Since the broker started.
     pub traffic: Traffic,
     pub connections: usize,
+    /// Since the oldest deletion whose records some file may still hold.
+    pub unerased_seconds: u64,
     pub producer_state_bytes: u64,
     pub evicted_producers: u64,
     /// Batches that were refused because they may have been an evicted producer's retries.

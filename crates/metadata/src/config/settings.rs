@@ -39,6 +39,7 @@ pub struct Settings {
     pub default_partitions: u32,
     pub default_copies: usize,
     pub may_delete_topics: bool,
+    pub erasure_deadline: Duration,
     /// What a member of a classic group may ask for.
     pub shortest_session: Duration,
     pub longest_session: Duration,
@@ -79,6 +80,7 @@ impl Default for Settings {
             default_partitions: 1,
             default_copies: Topic::DEFAULT_COPIES,
             may_delete_topics: true,
+            erasure_deadline: Duration::from_hours(7 * 24),
             shortest_session: Duration::from_secs(6),
             longest_session: Duration::from_mins(30),
             consumer_session: None,
@@ -407,6 +409,13 @@ impl Settings {
             set: |settings, value| {
                 between(value, 2, 1_000).map(|peers| settings.scatter_width = peers as u32)
             },
+        },
+        ConfigKey {
+            name: "erasure.deadline.ms",
+            kind: Long,
+            default: "604800000",
+            doc: "How long a deleted record may stay in any file of a running broker. A short time costs copying.",
+            set: |settings, value| millis(value, 1).map(|time| settings.erasure_deadline = time),
         },
         ConfigKey {
             name: "producer.state.max.bytes",

@@ -309,7 +309,7 @@ impl TopicConfig {
             set: |config, value| in_range(value, -131_072, 22).map(|level| config.zstd_level = level),
         },
         // A deadline gains the erasure of replaced values by a known time. It is off, as in Kafka, since each pass that it
-        // forces copies the whole log. Set it where a law or a contract names such a time. See journal/kafkas-configs.md.
+        // forces reads the whole log. Set it where a law or a contract names such a time. See journal/kafkas-configs.md.
         ConfigKey {
             name: "max.compaction.lag.ms",
             kind: Long,
@@ -353,10 +353,11 @@ impl TopicConfig {
             name: "min.cleanable.dirty.ratio",
             kind: Double,
             default: "0.5",
-            doc: "No effect: the broker chooses when to compact.",
-            set: |_, value| {
+            doc: "How much of a log must be new before it is compacted. A small log, or one that has waited a day, is anyway.",
+            set: |config, value| {
                 let ratio = value.parse::<f64>().ok().filter(|ratio| (0.0..=1.0).contains(ratio));
-                ratio.map(drop).ok_or_else(|| "a number from 0 to 1".to_owned())
+                config.retention.least_dirty_ppm = (ratio.ok_or("a number from 0 to 1")? * 1e6) as u32;
+                Ok(())
             },
         },
         ConfigKey {

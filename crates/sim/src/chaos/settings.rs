@@ -40,7 +40,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "compression.type" => return Some(dice.pick(CODECS).to_owned()),
         "cleanup.policy" => return Some(dice.pick(&["delete", "compact", "compact,delete", ""]).to_owned()),
         "message.timestamp.type" => return Some(dice.pick(&["CreateTime", "LogAppendTime"]).to_owned()),
-        "min.cleanable.dirty.ratio" => return Some("0.1".to_owned()),
+        "min.cleanable.dirty.ratio" => return Some(dice.pick(&["0", "0.1", "0.5", "1"]).to_owned()),
         "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => {
             return Some("*".to_owned());
         }
@@ -96,6 +96,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "machine.silence.ms" => dice.scale(100, 2000),
         "gather.max.us" | "gather.congested.max.us" => dice.scale(1, 20_000) - 1,
         "placement.peers" => dice.between(2, 4),
+        "erasure.deadline.ms" => dice.scale(1, 60_000),
         "producer.state.max.bytes" => dice.scale(1024, 1 << 20),
         _ => return None,
     };

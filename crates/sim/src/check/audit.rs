@@ -91,6 +91,8 @@ impl Sim {
         partitions.iter().for_each(|partition| self.world().audit_epochs(partition));
         self.brokers().into_iter().for_each(|broker| self.world().audit_disk(broker, &partitions));
         self.audit_retention(&partitions).await;
+        let searched = self.any_broker();
+        self.world().audit_erasure(searched);
     }
 }
 

@@ -10,6 +10,7 @@ mod commands;
 mod copies;
 mod cuts;
 mod deletion;
+mod erasure;
 mod evictions;
 mod fairness;
 mod forgetting;

@@ -71,6 +71,11 @@ pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {
     }
 }
 
+/// Makes a block say that the journal has come this far, though it is of no whole frame.
+pub(super) fn put_number(number: u64, block: &mut [u8]) {
+    block[..HEADER].copy_from_slice(&Header { number, len: 0, checksum: 0 }.to_bytes());
+}
+
 pub(super) fn payload_of(block: &[u8]) -> &[u8] {
     &block[HEADER..]
 }

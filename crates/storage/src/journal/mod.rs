@@ -11,6 +11,7 @@ mod receipt;
 mod replay;
 mod salvage;
 mod shared;
+mod wipe;
 mod write;
 
 use std::collections::VecDeque;
@@ -29,6 +30,7 @@ pub(crate) use self::replay::Replay;
 pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
+pub(crate) use self::wipe::Wipe;
 use self::write::Buffers;
 pub(crate) use self::write::Write;
 use crate::change::{Change, Entry};
@@ -114,6 +116,8 @@ pub(crate) struct Journal {
     next: Mark,
     /// How much of each file has been written before.
     prepared: [u64; 2],
+    /// How much of that may hold frames.
+    used: [u64; 2],
     /// The last shared file whose name is known to be durable.
     named: Option<SharedFile>,
     /// Whether recovery could do without the file that `next` is not in.
@@ -157,6 +161,7 @@ impl Journal {
             limits,
             next,
             prepared,
+            used: prepared,
             named: None,
             other_is_free,
             shrinking: None,
@@ -283,6 +288,34 @@ impl Journal {
         (FILES[other], *self.shrinking.insert(self.prepared[other].min(kept)))
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.used.iter().sum()
+    }
+
+    /// Like a cut, these must wait until the checkpoint in progress is saved. Each is about as long as a growth.
+    pub fn wipe_other_file(&mut self) -> impl Iterator<Item = Wipe> + use<> {
+        assert!(!self.other_is_free, "a checkpoint is in progress");
+        let (other, last_frame) = (1 - self.next.file, self.next.frames_before());
+        let end = mem::take(&mut self.used[other]).min(self.prepared[other]).next_multiple_of(BLOCK as u64);
+        let step = self.limits.journal_growth.next_multiple_of(BLOCK as u64);
+        let wipe = move |from| Wipe { name: FILES[other], blocks: from..end.min(from + step), last_frame };
+        (0..end).step_by(step as usize).map(wipe)
+    }
+
+    pub fn first_unused_shared_file(&self) -> SharedFile {
+        self.in_unused_shared_file().shared_file()
+    }
+
+    /// No later frame goes to a shared file that has any now.
+    pub fn close_shared_file(&mut self) {
+        self.next = self.in_unused_shared_file();
+    }
+
+    /// A replay looks no further than the next file, so none is left empty.
+    fn in_unused_shared_file(&self) -> Mark {
+        if self.next.shared.position > 0 { self.next.in_next_shared_file() } else { self.next }
+    }
+
     /// Returns where a replay would go on from a checkpoint of the present state.
     pub fn begin_checkpoint(&mut self) -> Mark {
         self.close_frame();
@@ -362,6 +395,8 @@ impl Journal {
         if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
             self.prepared[write.frame.mark.file] = write.prepared;
         }
+        let used = &mut self.used[write.frame.mark.file];
+        *used = write.frame.mark.after(write.frame.size, write.frame.is_shared).position.max(*used);
         (self.named, self.receipts, self.marked) = (write.named, write.receipts, write.marked);
         self.short_of.take_if(|_| write.has_noted_shortness);
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {

@@ -4,6 +4,7 @@
 //! a replica that holds the key's value and has yet to get the tombstone would keep the value for good. So the
 //! leader says which tombstones go, and every log remembers how far they are gone.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -225,11 +226,14 @@ impl Log {
         let cleaned = self.state.cleaning.cleaned;
         let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= cleaned));
         let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
-        // Waiting until half is new keeps the copying in proportion to the writing.
+        // Waiting until a share is new keeps the copying in proportion to the writing.
+        let [old, new] = [clean, dirty].map(|part| u128::from(size(part)));
+        let is_dirty_enough = new * 1_000_000 >= (old + new) * u128::from(retention.least_dirty_ppm);
         let longest_dirty =
             retention.compaction_lag.saturating_add(LONGEST_DIRTY).min(retention.longest_compaction_lag);
         let due_in = dirty.first().map(|oldest| longest_dirty.saturating_sub(time.since(oldest.created)));
-        let is_worth_it = due_in.is_some_and(|it| it.is_zero() || size(clean) <= size(dirty).max(few_bytes));
+        let is_worth_it =
+            due_in.is_some_and(|it| it.is_zero() || is_dirty_enough || size(clean) <= few_bytes);
         if let Some(last) = ripe.last().filter(|last| is_worth_it || overdue.is_some_and(|it| it <= last.end))
         {
             return Need::Pass { until: last.end };
@@ -299,6 +303,7 @@ impl Log {
             segment_age: retention.max_age.filter(|_| retention.delete).map(|_| retention.segment_age),
             keeps_all: false,
             split_at: None,
+            reopens: false,
         })
     }
 
@@ -308,29 +313,14 @@ impl Log {
             self.note_trimmed();
         }
         let segment = self.state.segments.iter_mut().find(|segment| segment.file == file)?;
-        segment.open = false;
+        let reopens = std::mem::take(&mut segment.open);
         let (inputs, start) = (vec![*segment], self.start());
-        let (pinned, segment_bytes, segment_age) = (Vec::new(), u64::MAX, None);
-        let (cleaned, horizon, evicted) = (start, -1, 0..0);
-        Some(Plan {
-            inputs,
-            start,
-            cleaned,
-            note_before: None,
-            horizon,
-            pinned,
-            evicted,
-            skips: Vec::new(),
-            segment_bytes,
-            segment_age,
-            keeps_all: true,
-            split_at: None,
-        })
+        Some(Plan { inputs, start, segment_bytes: u64::MAX, keeps_all: true, reopens, ..Plan::default() })
     }
 
     /// Only after [`Need::Split`]. The segment's committed batches get a file of their own.
     pub(crate) fn plan_split(&mut self, file: FileId) -> Option<Plan> {
-        Some(Plan { split_at: Some(self.committed()), ..self.plan_copy(file)? })
+        Some(Plan { split_at: Some(self.committed()), reopens: false, ..self.plan_copy(file)? })
     }
 
     pub(crate) fn compacted(&self) -> Compacted {
@@ -415,11 +405,20 @@ impl Log {
 
     /// Returns the outputs that the log's start has passed meanwhile.
     pub(crate) fn finish_pass(&mut self, pass: &Pass) -> Vec<Segment> {
-        let first = self.position_of(&pass.plan);
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
         let (useful, useless): (Vec<_>, _) = closed.partition(|output| output.end > *start);
-        segments.splice(first..first + pass.plan.inputs.len(), useful);
+        let replaced = BTreeSet::from_iter(pass.replaced().map(|input| input.file));
+        let [has_new_first, has_new_last] =
+            [segments.first(), segments.last()].map(|it| it.is_some_and(|it| replaced.contains(&it.file)));
+        if let Some(first) = useful.first().filter(|_| has_new_first) {
+            self.trimming.copy = Some((first.file, pass.plan.start));
+        }
+        let reopens = pass.plan.reopens && has_new_last && !useful.is_empty();
+        segments.retain(|segment| !replaced.contains(&segment.file));
+        segments.extend(useful);
+        segments.sort_by_key(|segment| segment.end);
+        segments.last_mut().into_iter().for_each(|last| last.open |= reopens);
         if pass.plan.keeps_all {
             return useless;
         }

@@ -331,7 +331,7 @@ impl Log {
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
         state.producers.note(header, state.committed, state.cleaning.gaps_before);
-        if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
+        if Offset::from(header.record_count()) < header.end_offset() - header.base_offset().max(state.start) {
             state.cleaning.gaps_before = header.end_offset();
         }
         self.tail.push(batch);

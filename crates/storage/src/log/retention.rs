@@ -87,6 +87,8 @@ impl Vintage {
 pub(super) struct Trimming {
     start: Offset,
     since: Option<ClusterTime>,
+    /// A copy that has no record before this offset, though its first batch begins earlier.
+    pub copy: Option<(FileId, Offset)>,
 }
 
 impl Log {
@@ -152,9 +154,26 @@ impl Log {
         let is_wasted = |first: &&Segment| start - first.base > first.end - start && !self.is_damaged();
         let file = self.segments().first().filter(is_wasted)?.file;
         if self.trimming.start != start {
-            self.trimming = Trimming { start, since: Some(time) };
+            (self.trimming.start, self.trimming.since) = (start, Some(time));
         }
         Some((file, wait.saturating_sub(time.since(self.trimming.since?))))
+    }
+
+    /// Whether its segments or its tail hold records that are no longer the log's.
+    pub(crate) fn hides_records(&self) -> bool {
+        self.starts_within_unflushed_batch()
+            || self.segments().iter().any(|it| self.hides_records_in(it, self.start()))
+    }
+
+    /// Before this start, or behind a truncation.
+    pub(crate) fn hides_records_in(&self, segment: &Segment, start: Offset) -> bool {
+        let copied_from =
+            self.trimming.copy.filter(|&(file, _)| file == segment.file).map_or(0, |(_, from)| from);
+        segment.base.max(copied_from) < start || segment.least_batch_bytes == 0
+    }
+
+    pub(crate) fn starts_within_unflushed_batch(&self) -> bool {
+        self.tail.unflushed().next().is_some_and(|batch| batch.header().base_offset() < self.start())
     }
 
     /// A start inside a large batch leaves the copy as wasted as the original, so each start gets one copy.

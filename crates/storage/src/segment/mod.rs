@@ -52,9 +52,14 @@ impl FileId {
         format!("{}-{}.index", self.partition, self.number)
     }
 
-    /// `None` unless it is the name of a segment or its index.
+    /// For the scratch file of a compaction.
+    pub fn keys_name(self) -> String {
+        format!("{}-{}.keys", self.partition, self.number)
+    }
+
+    /// `None` unless it is one of those three names.
     pub fn number_in(name: &str) -> Option<u64> {
-        let stem = name.strip_suffix(".log").or_else(|| name.strip_suffix(".index"))?;
+        let stem = [".log", ".index", ".keys"].into_iter().find_map(|ending| name.strip_suffix(ending))?;
         stem.rsplit_once('-')?.1.parse().ok().filter(|&number| number < 1 << 62)
     }
 }

@@ -82,6 +82,7 @@ impl Store {
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;
             self.sweep.touched |= !self.sharing.sizes.is_empty();
+            self.note_checkpoint_for_erasure(now);
         }
     }
 
@@ -109,6 +110,7 @@ impl Store {
         length >= long
             || (length > 0 && self.journal.is_stuck())
             || self.should_shrink_journal()
+            || self.needs_erasing_checkpoint()
             || !self.checkpoints.awaiting_holes.is_empty()
             || self.checkpoints.due.is_some_and(|at| at <= now)
     }
@@ -136,6 +138,7 @@ impl Store {
     }
 
     fn begin_checkpoint(&mut self) {
+        let erases = self.prepare_erasing_checkpoint();
         let checkpoints = &mut self.checkpoints;
         checkpoints.begun += 1;
         checkpoints.due = None;
@@ -158,8 +161,12 @@ impl Store {
             provenances: (self.logs.iter().map(|(&id, log)| (id, log.provenance())))
                 .filter(|it| it.1 != Provenance::default())
                 .collect(),
+            unerased_since_ms: self.erasures.since_ms(),
         };
-        self.background.begin_checkpoint(checkpoint, &self.memo);
+        self.background.begin_checkpoint(checkpoint, &self.memo, erases);
+        if erases {
+            self.background.wipe_with_checkpoint(self.journal.wipe_other_file());
+        }
         if self.should_shrink_journal() {
             let (name, size) = self.journal.shrink_other_file();
             self.background.shrink_with_checkpoint(name, size);

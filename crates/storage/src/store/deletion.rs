@@ -37,6 +37,7 @@ impl Store {
         let log = self.logs.get_mut(&id).expect("a leader's log is open");
         (log.leads, log.led_since) = (true, None);
         self.sweep.touched = true;
+        self.hurry_if_owed(id);
     }
 
     pub fn stop_leading(&mut self, id: PartitionId) {
@@ -62,7 +63,10 @@ impl Store {
 
     /// Has the log compacted soon, as far as its [`Expiry`](crate::Expiry) said.
     pub fn compact_before(&mut self, id: PartitionId, offset: Offset, skips: &[Skip]) {
-        self.sweep.needy.push_back((id, offset, skips.to_vec()));
+        let is_owed = self.logs.get(&id).is_some_and(|log| log.must_compact_first(0));
+        self.sweep
+            .needy
+            .insert(if is_owed { 0 } else { self.sweep.needy.len() }, (id, offset, skips.to_vec()));
         self.sweep.touched = true;
     }
 
@@ -79,6 +83,7 @@ impl Store {
         if self.logs.get(&id).is_some_and(|log| log.promised() < before.min(log.end())) {
             self.record(id, Change::Promise(before));
             self.sweep.touched = true;
+            self.hurry_if_owed(id);
         }
     }
 

@@ -392,6 +392,7 @@ impl Store {
         log.replace_segment(input.file, is_useful.then_some(output.closed()), compacted);
         holes.into_iter().for_each(|hole| _ = log.note_damage(output.file, hole));
         self.background.sync_with_checkpoint(output.file);
+        self.note_deletion();
         self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
         self.await_checkpoint(input.file);
         self.set_provenance(id, provenance.resting_on(self.logs[&id].provenance()));

@@ -2,6 +2,7 @@
 
 mod checkpointing;
 mod deletion;
+mod erasure;
 mod flushing;
 mod lookup;
 mod mending;
@@ -27,6 +28,7 @@ use shoal_base::{
 use shoal_disk::Disk;
 
 use self::checkpointing::Checkpoints;
+use self::erasure::Erasures;
 use self::flushing::Tails;
 pub use self::lookup::Lookup;
 use self::mending::Mending;
@@ -97,6 +99,7 @@ pub struct Store {
     reads: Reads,
     tails: Tails,
     checkpoints: Checkpoints,
+    erasures: Erasures,
     upkeep: Upkeep,
     room: Room,
     sweep: Sweep,
@@ -379,6 +382,7 @@ impl Store {
         let log = self.logs.entry(id).or_default();
         self.tails.unflushed -= log.tail.weight();
         self.producers.used -= log.producer_bytes();
+        let had_records = log.start() < log.end();
         let useless = log.apply(change);
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
@@ -412,6 +416,9 @@ impl Store {
             }
         }
         self.review_replacement(id);
+        if had_records {
+            self.note_deletion();
+        }
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
         let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
         self.checkpoints.awaiting_holes.extend(with_holes);

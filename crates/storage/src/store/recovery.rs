@@ -25,6 +25,7 @@ use shoal_disk::Disk;
 
 use super::Store;
 use super::checkpointing::Checkpoints;
+use super::erasure::Erasures;
 use super::flushing::Tails;
 use super::mending::Mending;
 use super::producer_budget::ProducerBudget;
@@ -89,6 +90,7 @@ impl Store {
             logs,
             further_damage,
             provenances,
+            unerased_since_ms,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -101,6 +103,7 @@ impl Store {
             reads: Reads::default(),
             tails: Tails::default(),
             checkpoints: Checkpoints::default(),
+            erasures: Erasures::new(unerased_since_ms),
             upkeep: Upkeep::default(),
             room,
             sweep: Sweep::default(),
@@ -290,7 +293,11 @@ impl Store {
 /// Keeps what was written to segments after the checkpoint, when the journal may no longer have its batches.
 fn keep_unnamed(disk: &dyn Disk, strays: &[String], grown: &[Segment]) -> io::Result<()> {
     for name in strays {
-        if name.ends_with(".index") { disk.remove(name)? } else { lost::keep_whole(disk, name)? }
+        if name.ends_with(".index") || name.ends_with(".keys") {
+            disk.remove(name)?
+        } else {
+            lost::keep_whole(disk, name)?
+        }
     }
     for segment in grown {
         let name = segment.file.log_name();

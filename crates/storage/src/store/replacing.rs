@@ -298,6 +298,7 @@ impl Store {
         // There may be no old segment, and the surplus file's name is of no more use.
         let token = Segment::new(draft.surplus, 0, Default::default());
         self.await_checkpoint(token.file);
+        self.note_deletion();
         self.remove_after_checkpoint(now, old.into_iter().chain(useless).chain([token]));
         self.hasten_checkpoint(now);
         self.call_off_mend(id);

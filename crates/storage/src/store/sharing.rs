@@ -60,9 +60,12 @@ impl Store {
         let (emptiest, ..) = files.min_by_key(|&(_, live, size)| live * 1000 / size)?;
         let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(|log| log.segments());
         let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));
-        // A copy that filled the disk would stop the writes, be given up, and begin again.
-        let fits = |segment: &&Segment| self.has_room_for(2 * segment.bytes() + self.limits.margin);
-        sound.find(pins).filter(fits).map(|segment| segment.file)
+        sound.find(pins).filter(|it| self.copy_would_fit(it)).map(|segment| segment.file)
+    }
+
+    /// A copy that filled the disk would stop the writes, be given up, and begin again.
+    pub(super) fn copy_would_fit(&self, segment: &Segment) -> bool {
+        self.has_room_for(2 * segment.bytes() + self.limits.margin)
     }
 
     /// For each file behind the replay that these segments may point into, a guess at how much they do.

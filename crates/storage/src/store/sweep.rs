@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, Offset, PartitionId, Skip, earliest, mark};
+use shoal_base::{ClusterTime, Moment, Now, Offset, PartitionId, Skip, earliest, mark};
 
 use super::{Notice, Store};
 use crate::background::Garbage;
-use crate::compaction::{Pass, Stop};
+use crate::compaction::{Pass, Plan, Stop};
 use crate::log::{Cutoffs, Expiry, Need};
 use crate::segment::FileId;
 use crate::trouble::Trouble;
 
 const DELAY: Duration = Duration::from_secs(1);
+/// A sweep looks at every log, so even then one serves many.
+const URGENT_DELAY: Duration = Duration::from_millis(50);
 /// The date, which retention goes by, drifts from the monotonic clock, which timers go by.
 const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
@@ -21,6 +23,8 @@ const LONGEST_DELAY: Duration = Duration::from_secs(600);
 pub(super) struct Sweep {
     /// Whether anything that a sweep goes by has changed since the last poll.
     pub touched: bool,
+    /// The same, of a log whose readers would have to wait for a pass.
+    is_urgent: bool,
     pub due: Option<Moment>,
     /// Logs that want a flush or a pass, in turn, each with how far it may be compacted and what it has that was given up.
     pub needy: VecDeque<(PartitionId, Offset, Vec<Skip>)>,
@@ -29,6 +33,8 @@ pub(super) struct Sweep {
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
     resting: Option<Box<Pass>>,
+    /// The last pass was one that `needy` asked for.
+    has_compacted: bool,
 }
 
 impl Store {
@@ -37,6 +43,9 @@ impl Store {
         let sweep = &mut self.sweep;
         if mem::take(&mut sweep.touched) {
             sweep.due = earliest([sweep.due, Some(now.at + DELAY)]);
+        }
+        if mem::take(&mut sweep.is_urgent) {
+            sweep.due = earliest([sweep.due, Some(now.at + URGENT_DELAY)]);
         }
         if sweep.due.is_none_or(|due| now.at < due) {
             return;
@@ -81,7 +90,8 @@ impl Store {
             }
             lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
-        sweep.due = earliest([
+        let next_in = next_in.into_iter().chain(self.review_erasure(time)).min();
+        self.sweep.due = earliest([
             next_in.map(|time_left| now.at + time_left.clamp(DELAY, LONGEST_DELAY)),
             lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
         ]);
@@ -91,40 +101,59 @@ impl Store {
         self.plan_scrub(now.at);
     }
 
+    pub(super) fn hurry_if_owed(&mut self, id: PartitionId) {
+        self.sweep.is_urgent |= self.logs[&id].must_compact_first(0);
+    }
+
     pub(super) fn next_slice(&mut self, now: Now) -> Option<Box<Pass>> {
         if !self.journal.has_begun() {
             return None;
         }
         // A pass reads its inputs from disk, so none may still be on its way there.
         while self.sweep.compacting.is_none() && self.background.is_caught_up() && !self.is_full() {
-            if let Some(file) = self.sweep.wasteful.take()
-                && let Some(plan) = self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file))
-            {
-                self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
-                self.sweep.compacting = Some(file.partition);
-                break;
-            }
-            let (id, until, skips) = self.sweep.needy.pop_front()?;
-            let Some(log) = self.logs.get_mut(&id) else { continue };
             let time = self.timekeeper.time(now);
-            let plan = match log.compaction_need(time, self.limits.slice) {
-                Need::Wait(_) => None,
-                Need::Flush => {
-                    self.flush(id, true);
-                    None
+            // An erasure and compaction take turns, since either may have work for hours.
+            let may_erase = self.sweep.needy.is_empty() || mem::take(&mut self.sweep.has_compacted);
+            let file =
+                self.sweep.wasteful.take().or_else(|| may_erase.then(|| self.next_segment_to_erase())?);
+            let plan = match file {
+                Some(file) => self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file)),
+                None => {
+                    let (id, until, skips) = self.sweep.needy.pop_front()?;
+                    self.plan_compaction(time, id, until, skips)
                 }
-                Need::Split(file) => log.plan_split(file),
-                Need::Pass { .. } => log.plan_pass(time, until, skips),
             };
             if let Some(plan) = plan {
-                self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
-                self.sweep.compacting = Some(id);
+                let id = plan.inputs[0].file.partition;
+                (self.sweep.compacting, self.sweep.has_compacted) = (Some(id), file.is_none());
+                self.sweep.resting =
+                    Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
             }
         }
         let (id, mut pass) = (self.sweep.compacting?, self.sweep.resting.take()?);
         self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
         pass.spare_file.get_or_insert_with(|| self.upkeep.new_file(id));
         Some(pass)
+    }
+
+    fn plan_compaction(
+        &mut self,
+        time: ClusterTime,
+        id: PartitionId,
+        until: Offset,
+        skips: Vec<Skip>,
+    ) -> Option<Plan> {
+        let log = self.logs.get_mut(&id)?;
+        match log.compaction_need(time, self.limits.slice) {
+            Need::Wait(_) => None,
+            Need::Flush => {
+                self.flush(id, true);
+                self.hurry_if_owed(id);
+                None
+            }
+            Need::Split(file) => log.plan_split(file),
+            Need::Pass { .. } => log.plan_pass(time, until, skips),
+        }
     }
 
     pub(super) fn finish_slice(&mut self, now: Now, mut pass: Box<Pass>) -> Result<(), Trouble> {
@@ -146,7 +175,10 @@ impl Store {
                 }
                 self.notices.extend((!pass.plan.keeps_all).then_some(Notice::Compacted(id)));
                 pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
-                self.remove_after_checkpoint(now.at, pass.plan.inputs.iter().copied().chain(useless));
+                self.remove_after_checkpoint(now.at, pass.replaced().chain(useless));
+                if pass.has_dropped_records() {
+                    self.note_deletion();
+                }
                 self.sweep.wasteful = self.sweep_shared_files();
                 self.sweep.touched = true;
                 self.forget_past(id);
@@ -159,7 +191,9 @@ impl Store {
             (Some(Stop::Trouble(trouble)), _) => Err(trouble),
             (None | Some(Stop::Finished), _) => Ok(()),
         };
-        self.remove_when_synced(pass.outputs.iter().map(Garbage::of));
+        self.remove_when_synced(
+            pass.outputs.iter().map(Garbage::of).chain(pass.scratch_file().map(Garbage::File)),
+        );
         outcome
     }
 }

@@ -1,0 +1,85 @@
+//! What is deleted leaves every file by the deadline, whatever came before, and though the power fails now.
+
+use std::collections::BTreeSet;
+
+use shoal_base::{Batch, BatchHeader, BrokerId, Date, Now};
+use shoal_disk::{Disk, MemoryDisk};
+use shoal_records::Records;
+use shoal_storage::Store;
+
+use super::audit::read;
+use crate::promise::broken;
+use crate::world::{Drive, World};
+use crate::{ms, secs};
+
+/// Only an operator removes files with these words in their names.
+const KEPT_FOR_THE_OPERATOR: [&str; 3] = ["set-aside", ".lost", ".damaged"];
+
+impl World {
+    /// Lets a copy of the disk run idle until the deadline, and then searches all its bytes for batches.
+    pub(super) fn audit_erasure(&mut self, broker: BrokerId) {
+        let (device, deadline) = (self.machine(broker).device(Drive::Logs), secs(15));
+        if device.rotten {
+            return;
+        }
+        let (disk, mut now, mut jobs) = (device.disk.copy(), Now::default(), Vec::new());
+        disk.cut_power(self.dice.seed());
+        let mut store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
+        store.set_erasure_deadline(deadline);
+        while now.at - Now::default().at < deadline {
+            store.set_date(Date::by_own_clock(now));
+            store.poll(now, &mut jobs);
+            if jobs.is_empty() {
+                now = Now { at: now.at + ms(250), unix_ms: now.unix_ms + 250 };
+            }
+            jobs.drain(..).for_each(|job| store.handle_done(now, job.run(&disk)));
+        }
+        let (files, copy) = (disk.files(), disk.copy());
+        let served =
+            served_batches(&mut Store::recover_with(&copy, self.setup.storage).expect("likewise"), &copy);
+        for (name, size) in
+            files.iter().filter(|it| !KEPT_FOR_THE_OPERATOR.iter().any(|word| it.0.contains(word)))
+        {
+            let mut bytes = vec![0; *size as usize];
+            disk.open(name).and_then(|file| file.read_at(0, &mut bytes)).expect("a sound disk can be read");
+            let is_deleted = |batch: &Batch| {
+                batch.header().record_count() > 0 && !served.contains(&batch.header().checksum())
+            };
+            if let Some(batch) = batches_in(&bytes).find(is_deleted) {
+                broken!(
+                    Deletion,
+                    "{name} of broker {broker} keeps a deleted batch at offset {}",
+                    batch.header().base_offset()
+                );
+            }
+        }
+        self.tally.add("deletion: disks searched for deleted records", 1);
+    }
+}
+
+/// The checksums of the batches that have no record before their log's start.
+fn served_batches(store: &mut Store, disk: &MemoryDisk) -> BTreeSet<u32> {
+    let mut served = BTreeSet::new();
+    for id in Vec::from_iter(store.partitions()) {
+        let (start, end) = store.log(id).map_or((0, 0), |log| (log.start(), log.end()));
+        let mut position = start;
+        while let Some(batches) = read(store, disk, id, position, end).filter(|it| !it.is_empty()) {
+            for batch in batches {
+                position = batch.header().end_offset();
+                let first = Records::of(&batch).and_then(|mut it| Ok(it.next_record()?.map(|it| it.offset)));
+                served.extend(
+                    first.ok().flatten().is_none_or(|it| it >= start).then(|| batch.header().checksum()),
+                );
+            }
+        }
+    }
+    served
+}
+
+fn batches_in(bytes: &[u8]) -> impl Iterator<Item = Batch> {
+    const MAGIC: usize = 16;
+    let places = bytes.windows(BatchHeader::SIZE).enumerate().filter(|(_, header)| header[MAGIC] == 2);
+    places.filter_map(|(at, header)| {
+        Batch::copy_from(bytes.get(at..at + BatchHeader::read(header).ok()?.size())?).ok()
+    })
+}

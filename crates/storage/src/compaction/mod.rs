@@ -1,0 +1,380 @@
+//! One pass of compaction over one log. It reads each record once to find those that are to go, and then copies the
+//! segments that have any.
+//!
+//! A pass advances one short slice a job, so it never keeps flushes waiting. The old segments are not
+//! touched, and the store swaps in the new ones only if the log still has them, or has deleted them from its front.
+
+mod keys;
+mod plan;
+
+use std::ops::ControlFlow;
+
+use shoal_base::{Batch, ClusterTime, Offset, encode, mark};
+use shoal_disk::Disk;
+use shoal_records::{Records, retain};
+
+use self::keys::{KEY_BYTES, Keys, Place};
+pub(crate) use self::plan::Plan;
+use crate::limits::Limits;
+use crate::segment::{FileId, Flaw, Scan, ScanError, Segment};
+use crate::trouble::Trouble;
+
+/// A slice also ends once its records, decompressed, and their keys come to this many times the bytes that it may read.
+const INFLATED_TO_READ: u64 = 8;
+/// A segment that loses no record is still copied if one part in so many is empty batches.
+const EMPTY_SHARE: u64 = 8;
+
+pub(crate) enum Stop {
+    Finished,
+    Damaged(FileId, Flaw),
+    Trouble(Trouble),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The keys of the records that were written since the last pass.
+    Noting,
+    /// The records that replace nothing, against those keys.
+    Checking,
+    /// The keys that found no room in memory.
+    Resolving,
+    Copying,
+}
+
+/// What has been seen of one input.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    empty_bytes: u64,
+    has_new_tombstone: bool,
+    /// Of the last batch that was read, and of its last record.
+    end: Option<(Offset, Place)>,
+}
+
+pub(crate) struct Pass {
+    pub plan: Plan,
+    limits: Limits,
+    stage: Stage,
+    /// The plan's, and before them those that the log has deleted since.
+    inputs: Vec<Segment>,
+    seen: Vec<Seen>,
+    is_copied: Vec<bool>,
+    keys: Keys,
+    scratch: FileId,
+    /// The next record, and where the batch before it ends.
+    place: Place,
+    cursor: Offset,
+    noted_records: u64,
+    /// Where the last batch ends that has to be checked.
+    check_until: Offset,
+    /// Where the noting of keys stopped, once it has. The log is then clean up to here.
+    pub noted_until: Option<Offset>,
+    pub kept_new_tombstone: bool,
+    /// The last batch so far, if it was left out.
+    left_out: Option<Batch>,
+    pub outputs: Vec<Segment>,
+    /// For the next output. The store provides another before each slice.
+    pub spare_file: Option<FileId>,
+    pub stop: Option<Stop>,
+    /// After the last slice.
+    pub free_bytes: Option<u64>,
+}
+
+impl Pass {
+    pub fn new(plan: Plan, limits: Limits, scratch: FileId, time: ClusterTime) -> Self {
+        let count = plan.inputs.len();
+        let mut pass = Self {
+            stage: if plan.keeps_all { Stage::Copying } else { Stage::Noting },
+            inputs: plan.inputs.clone(),
+            seen: vec![Seen::default(); count],
+            is_copied: vec![plan.keeps_all; count],
+            keys: Keys::new(scratch.keys_name(), &encode(&(scratch, time)), &limits),
+            scratch,
+            place: Place::first_of(0),
+            cursor: 0,
+            noted_records: 0,
+            check_until: plan.cleaned,
+            noted_until: None,
+            plan,
+            limits,
+            kept_new_tombstone: false,
+            left_out: None,
+            outputs: Vec::new(),
+            spare_file: None,
+            stop: None,
+            free_bytes: None,
+        };
+        pass.go_to(pass.inputs.partition_point(|input| input.end <= pass.plan.cleaned));
+        pass
+    }
+
+    pub fn run(&mut self, disk: &dyn Disk) {
+        self.stop = self.advance(disk).err();
+        self.free_bytes = disk.free_bytes().ok();
+    }
+
+    /// A slice may be one huge batch. So a mere copy, whose size is known, goes on only while all the rest of it fits.
+    pub fn room_needed(&self) -> u64 {
+        let bytes = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
+        let rest = bytes(&self.plan.inputs).saturating_sub(bytes(&self.outputs));
+        4 * self.limits.slice + if self.plan.keeps_all { rest } else { 0 }
+    }
+
+    /// The inputs that the log still has, and whose place the outputs take.
+    pub fn replaced(&self) -> impl Iterator<Item = Segment> {
+        (self.first_held()..self.inputs.len()).filter(|&at| self.is_copied[at]).map(|at| self.inputs[at])
+    }
+
+    pub fn has_dropped_records(&self) -> bool {
+        (0..self.inputs.len()).any(|at| self.keys.dropped.has_any_of(at))
+    }
+
+    /// Its name, if it may exist.
+    pub fn scratch_file(&self) -> Option<String> {
+        (self.keys.spilled_bytes() > 0).then(|| self.scratch.keys_name())
+    }
+
+    fn first_held(&self) -> usize {
+        self.inputs.len() - self.plan.inputs.len()
+    }
+
+    fn go_to(&mut self, input: usize) {
+        self.place = Place::first_of(input);
+        self.cursor = self.inputs[..input].last().map_or(self.plan.start, |before| before.end);
+    }
+
+    fn advance(&mut self, disk: &dyn Disk) -> Result<(), Stop> {
+        if self.place.input() < self.first_held() {
+            self.go_to(self.first_held());
+        }
+        let end = self.inputs.last().expect("a pass has inputs").end;
+        match self.stage {
+            Stage::Noting => {
+                let until = end.min(self.plan.note_before.unwrap_or(end));
+                self.read_slice(disk, until, |pass, batch| pass.judge(disk, &batch))?;
+                if self.cursor >= until || self.has_noted_enough() {
+                    self.finish_noting();
+                }
+            }
+            Stage::Checking => {
+                self.read_slice(disk, end.min(self.check_until), |pass, batch| pass.judge(disk, &batch))?;
+                if self.cursor >= end.min(self.check_until) {
+                    self.stage = Stage::Resolving;
+                }
+            }
+            Stage::Resolving => {
+                if self.keys.resolve(disk).map_err(Stop::Trouble)? {
+                    self.choose_copies();
+                }
+            }
+            Stage::Copying => self.copy_slice(disk, end)?,
+        }
+        Ok(())
+    }
+
+    /// The rest is left to the next pass once a bit for each record takes as much memory as the keys do, or once the
+    /// scratch file has a third of the room.
+    fn has_noted_enough(&self) -> bool {
+        let room = self.free_bytes.map_or(u64::MAX, |free| free.saturating_sub(self.limits.margin));
+        self.noted_records >= 8 * self.limits.keys || 2 * self.keys.spilled_bytes() > room
+    }
+
+    fn finish_noting(&mut self) {
+        let until = self.cursor.max(self.plan.cleaned);
+        let (gone, needed) =
+            (self.first_held(), self.plan.inputs.partition_point(|input| input.end < until) + 1);
+        self.plan.inputs.truncate(needed);
+        self.inputs.truncate(gone + needed);
+        self.plan.horizon = self.plan.horizon.min(until);
+        (self.noted_until, self.stage) = (Some(until), Stage::Checking);
+        self.go_to(0);
+    }
+
+    fn choose_copies(&mut self) {
+        for (at, input) in self.inputs.iter().enumerate() {
+            self.is_copied[at] =
+                self.keys.dropped.has_any_of(at) || self.seen[at].empty_bytes > input.bytes() / EMPTY_SHARE;
+        }
+        self.plan.add_merges(&self.inputs, &mut self.is_copied);
+        self.stage = Stage::Copying;
+        self.go_to(0);
+    }
+
+    /// Visits the next batches of one input, among those that begin before `until`. A visit tells how many bytes it has
+    /// inflated, or leaves its batch for the next slice.
+    fn read_slice(
+        &mut self,
+        disk: &dyn Disk,
+        until: Offset,
+        mut visit: impl FnMut(&mut Self, Batch) -> Result<ControlFlow<(), u64>, Trouble>,
+    ) -> Result<(), Stop> {
+        let Some(&input) = self.inputs.get(self.place.input()).filter(|_| self.cursor < until) else {
+            return Ok(());
+        };
+        let stop = |error| match error {
+            ScanError::Damaged(flaw) => Stop::Damaged(input.file, flaw),
+            ScanError::Passing(error) => Stop::Trouble(Trouble::Passing(error)),
+        };
+        let mut scan = Scan::new(disk, input, self.cursor, i64::MIN).map_err(stop)?;
+        let (mut read, mut inflated) = (0, 0);
+        while let Some(batch) = scan.next().map_err(stop)? {
+            if scan.offset() <= self.cursor {
+                continue;
+            }
+            if batch.header().base_offset() >= until {
+                self.cursor = self.cursor.max(until);
+                return Ok(());
+            }
+            read += batch.len() as u64;
+            let ControlFlow::Continue(bytes) = visit(self, batch).map_err(Stop::Trouble)? else {
+                return Ok(());
+            };
+            (self.cursor, inflated) = (scan.offset(), inflated + bytes);
+            if self.cursor < input.end && read.max(inflated / INFLATED_TO_READ) >= self.limits.slice {
+                return Ok(());
+            }
+        }
+        self.go_to(self.place.input() + 1);
+        Ok(())
+    }
+
+    /// Notes or checks the batch's records, if it is for this stage to do so.
+    fn judge(&mut self, disk: &dyn Disk, batch: &Batch) -> Result<ControlFlow<(), u64>, Trouble> {
+        let (header, seen) = (batch.header(), &mut self.seen[self.place.input()]);
+        let replaces = self.plan.lets_replace(header);
+        let is_its_turn = replaces == (self.stage == Stage::Noting);
+        if !replaces {
+            self.check_until = self.check_until.max(header.end_offset());
+        }
+        if is_its_turn
+            && self.plan.drops_batch(header)
+            && self.inputs.last().is_some_and(|it| header.end_offset() < it.end)
+        {
+            seen.empty_bytes += batch.len() as u64;
+        }
+        let mut inflated = 0;
+        if let Ok(mut records) = Records::of(batch) {
+            while let Ok(Some(record)) = records.next_record() {
+                let place = self.place.take();
+                inflated += record.size() as u64 + KEY_BYTES;
+                // The key of a transaction's marker says what kind it is, and is none of the topic's.
+                let Some(key) = record.key.filter(|_| is_its_turn && !header.is_control()) else { continue };
+                match replaces {
+                    true => self.keys.note(disk, key, place)?,
+                    false => self.keys.check(disk, key, place)?,
+                }
+                self.noted_records += u64::from(replaces);
+                if record.value.is_none() && record.offset < self.plan.horizon {
+                    self.keys.dropped.insert(place);
+                }
+                seen.has_new_tombstone |= self.plan.is_new_tombstone(&record);
+            }
+        }
+        seen.end = seen.end.max(Some((header.end_offset(), self.place)));
+        Ok(ControlFlow::Continue(inflated))
+    }
+
+    fn copy_slice(&mut self, disk: &dyn Disk, end: Offset) -> Result<(), Stop> {
+        while self.cursor < end && !self.is_copied[self.place.input()] {
+            mark!("storage: compaction leaves a segment alone");
+            self.kept_new_tombstone |= self.seen[self.place.input()].has_new_tombstone;
+            self.outputs.last_mut().into_iter().for_each(|output| output.open = false);
+            self.left_out = None;
+            self.go_to(self.place.input() + 1);
+        }
+        let Some(&input) = self.inputs.get(self.place.input()) else { return Err(Stop::Finished) };
+        let mut kept = Vec::new();
+        self.read_slice(disk, end, |pass, batch| {
+            // A slice fills only one output.
+            if !kept.is_empty() && pass.plan.separates(pass.cursor, batch.header().end_offset()) {
+                return Ok(ControlFlow::Break(()));
+            }
+            let (batch, inflated) = pass.sift(batch);
+            pass.left_out = None;
+            match pass.plan.drops_batch(batch.header()) {
+                true => pass.left_out = Some(batch),
+                false => kept.push(batch),
+            }
+            Ok(ControlFlow::Continue(inflated))
+        })?;
+        // Even when empty, the last batch is what brings readers and followers to the end.
+        kept.extend(self.left_out.take_if(|_| self.cursor >= end));
+        self.write(disk, &input, &kept).map_err(Stop::Trouble)?;
+        if self.cursor >= end { Err(Stop::Finished) } else { Ok(()) }
+    }
+
+    /// Returns what is to be kept of the batch, and the size of its records.
+    fn sift(&mut self, batch: Batch) -> (Batch, u64) {
+        if self.plan.keeps_all && batch.header().base_offset() >= self.plan.start {
+            return (batch, 0);
+        }
+        let (seen, mut inflated) = (self.seen[self.place.input()], 0);
+        let sifted = retain(&batch, |record| {
+            inflated += record.size() as u64;
+            let keeps = !self.keys.dropped.contains(self.place.take()) && record.offset >= self.plan.start;
+            self.kept_new_tombstone |= keeps && self.plan.is_new_tombstone(record);
+            keeps
+        });
+        let is_miscounted =
+            seen.end.is_some_and(|(end, place)| end == batch.header().end_offset() && place != self.place);
+        assert!(!is_miscounted, "both readings of a segment count the same records");
+        // Records that cannot be decoded cannot be judged, and so stay.
+        (sifted.unwrap_or(batch), inflated)
+    }
+
+    fn write(&mut self, disk: &dyn Disk, input: &Segment, batches: &[Batch]) -> Result<(), Trouble> {
+        let Some(first) = batches.first().map(Batch::header) else { return Ok(()) };
+        let takes_it = |last: &Segment| {
+            last.open
+                && self.plan.may_extend(last, input)
+                && !self.plan.separates(last.end, first.end_offset())
+        };
+        if !self.outputs.last().is_some_and(takes_it) {
+            let file = self.spare_file.take().expect("each slice comes with one");
+            self.outputs.push(Segment::new(file, first.base_offset(), input.created));
+        }
+        let output = self.outputs.last_mut().expect("one was just made if need be");
+        let mut piece = output.begin_piece();
+        batches.iter().for_each(|batch| output.push(batch, None, &mut piece, self.limits.index_interval));
+        output.arrived = input.arrived;
+        piece.write(disk, &mut Vec::new(), true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, Now, PartitionId, Timekeeper, TopicId};
+    use shoal_disk::MemoryDisk;
+    use shoal_records::{BatchBuilder, Codec};
+
+    use super::*;
+
+    #[test]
+    fn a_slice_ends_with_the_batch_that_has_inflated_enough() {
+        for (records, value_bytes) in [(1, 3 << 20), (60_000, 1)] {
+            let file = |number| FileId { partition: PartitionId { topic: TopicId(1), index: 0 }, number };
+            let (disk, time) = (MemoryDisk::new(), Timekeeper::default().time(Now::default()));
+            let mut input = Segment::new(file(1), 0, time);
+            let mut piece = input.begin_piece();
+            for at in 0..7 {
+                let mut builder = BatchBuilder::default();
+                (0..records).for_each(|_| builder.push(0, Some(b"key"), Some(&vec![0; value_bytes])));
+                input.push(
+                    &builder.finish(Codec::Zstd, None).place(at * records, LeaderEpoch(0)),
+                    None,
+                    &mut piece,
+                    1,
+                );
+            }
+            piece.write(&disk, &mut Vec::new(), false).unwrap();
+            let plan = Plan { inputs: vec![input], segment_bytes: u64::MAX, ..Plan::default() };
+            let mut pass =
+                Pass { spare_file: Some(file(3)), ..Pass::new(plan, Limits::default(), file(2), time) };
+            let mut batches = Vec::new();
+            while pass.stop.is_none() {
+                pass.run(&disk);
+                batches.extend(Some(pass.cursor / records).filter(|&it| it > 0));
+            }
+            assert_eq!(batches, [3, 6, 3, 6, 7]);
+        }
+    }
+}

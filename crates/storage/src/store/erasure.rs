@@ -1,0 +1,182 @@
+//! Takes deleted records out of the files that outlive their segments.
+//!
+//! | Where they linger | What is done |
+//! |---|---|
+//! | The journal's two files | Each of two checkpoints writes zeros over the one that it frees. |
+//! | Behind the end of a checkpoint, from a longer one | Those checkpoints are padded with zeros. |
+//! | Shared files | Between the two, each segment that points into one is copied. The files then go. |
+//! | Segments, before their log's start or behind a truncation | Those are copied too. |
+//!
+//! A shared file also has stale copies of small batches, and nothing says of which logs. So one erasure takes on every
+//! file, for all deletions so far. It waits in proportion to what it would write, but no longer than the deadline allows.
+//! Meanwhile retention takes much of what it would have copied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
+
+use super::Store;
+use crate::journal::{SharedFile, Ticket};
+use crate::segment::{FileId, Segment};
+
+pub(super) struct Erasures {
+    /// Unknown after a restart until the metadata is, and nothing is erased meanwhile.
+    deadline: Option<Duration>,
+    /// The uptime at the oldest deletion that the running erasure does not cover.
+    next_since_ms: Option<u64>,
+    running: Option<Erasure>,
+}
+
+struct Erasure {
+    /// The uptime at the oldest deletion that it covers.
+    since_ms: u64,
+    /// When it began: the end of the journal, the first shared file that was unused, and the start of each log that hid records.
+    ticket: Ticket,
+    shared_before: SharedFile,
+    starts: BTreeMap<PartitionId, Offset>,
+    /// A copy that fails is left to the next erasure.
+    tried: BTreeSet<FileId>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Checkpoint { is_last: bool, has_begun: bool },
+    Waiting,
+    Copying,
+}
+
+impl Erasures {
+    pub fn new(since_ms: Option<u64>) -> Self {
+        Self { deadline: None, next_since_ms: since_ms, running: None }
+    }
+
+    /// The uptime at the oldest deletion whose records some file may still hold.
+    pub fn since_ms(&self) -> Option<u64> {
+        self.running.as_ref().map(|erasure| erasure.since_ms).or(self.next_since_ms)
+    }
+
+    fn stage(&self) -> Option<Stage> {
+        self.running.as_ref().map(|erasure| erasure.stage)
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        self.running.as_mut().expect("only a running erasure has stages").stage = stage;
+    }
+}
+
+impl Store {
+    /// What is deleted leaves every file within this much uptime.
+    pub fn set_erasure_deadline(&mut self, deadline: Duration) {
+        self.sweep.touched |=
+            self.erasures.deadline.replace(deadline) != Some(deadline) && self.erasures.since_ms().is_some();
+    }
+
+    /// How long ago the oldest deletion was whose records some file may still hold.
+    pub fn unerased_for(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.timekeeper.uptime_ms().saturating_sub(self.erasures.since_ms()?)))
+    }
+
+    pub(super) fn note_deletion(&mut self) {
+        self.erasures.next_since_ms.get_or_insert(self.timekeeper.uptime_ms());
+        self.sweep.touched = true;
+    }
+
+    /// Returns when to look again. A third of the deadline is for gathering deletions, a third for retention to take what
+    /// it will, and a third for the work.
+    pub(super) fn review_erasure(&mut self, time: ClusterTime) -> Option<Duration> {
+        let (since_ms, third) = (self.erasures.since_ms()?, self.erasures.deadline? / 3);
+        let waited = Duration::from_millis(time.uptime_ms.cast_unsigned().saturating_sub(since_ms));
+        let left_of = |wait: Duration| Some(wait.saturating_sub(waited)).filter(|it| !it.is_zero());
+        if let Some(erasure) = &self.erasures.running {
+            if erasure.stage != Stage::Waiting {
+                return None;
+            }
+            return left_of(self.wait_for(erasure).min(2 * third)).or_else(|| {
+                self.erasures.enter(Stage::Copying);
+                None
+            });
+        }
+        let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
+        let erasure = Erasure {
+            since_ms,
+            ticket: self.journal.written(),
+            shared_before: self.journal.first_unused_shared_file(),
+            starts: cut.map(|(&id, log)| (id, log.start())).collect(),
+            tried: BTreeSet::new(),
+            stage: Stage::Checkpoint { is_last: false, has_begun: false },
+        };
+        left_of(self.wait_for(&erasure).min(third)).or_else(|| {
+            self.journal.close_shared_file();
+            (self.erasures.running, self.erasures.next_since_ms) = (Some(erasure), None);
+            None
+        })
+    }
+
+    fn wait_for(&self, erasure: &Erasure) -> Duration {
+        // Even a tiny copy costs two files and their syncs.
+        let copied = self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval));
+        let bytes = copied.sum::<u64>() + self.journal.used_bytes();
+        Duration::from_secs(bytes / self.limits.erased_a_second).max(self.limits.erasure_delay)
+    }
+
+    fn segments_to_copy<'a>(&'a self, erasure: &'a Erasure) -> impl Iterator<Item = &'a Segment> {
+        self.logs.iter().flat_map(move |(id, log)| {
+            let start = erasure.starts.get(id);
+            let is_shared =
+                |it: &Segment| it.shared.is_some_and(|shared| shared.first < erasure.shared_before);
+            log.segments().iter().filter(move |it| {
+                is_shared(it) || start.is_some_and(|&start| log.hides_records_in(it, start))
+            })
+        })
+    }
+
+    pub(super) fn needs_erasing_checkpoint(&self) -> bool {
+        self.erasures.running.as_ref().is_some_and(|erasure| {
+            matches!(erasure.stage, Stage::Checkpoint { has_begun: false, .. })
+                && erasure.ticket <= self.journal.synced()
+                && !self.is_full()
+        })
+    }
+
+    /// Returns whether the checkpoint that is about to begin is to erase.
+    pub(super) fn prepare_erasing_checkpoint(&mut self) -> bool {
+        let stage = self.erasures.stage().filter(|_| self.needs_erasing_checkpoint());
+        let Some(Stage::Checkpoint { is_last, .. }) = stage else { return false };
+        self.erasures.enter(Stage::Checkpoint { is_last, has_begun: true });
+        // Only the copy of a segment cuts a batch.
+        let cut = self.logs.iter().filter(|(_, log)| !is_last && log.starts_within_unflushed_batch());
+        Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| self.flush(id, true));
+        true
+    }
+
+    pub(super) fn note_checkpoint_for_erasure(&mut self, now: Moment) {
+        let Some(Stage::Checkpoint { is_last, has_begun: true }) = self.erasures.stage() else { return };
+        self.sweep.touched = true;
+        let Some(erasure) = self.erasures.running.take_if(|_| is_last) else {
+            return self.erasures.enter(Stage::Waiting);
+        };
+        mark!("storage: an erasure ends");
+        let left = self.segments_to_copy(&erasure).next().map(|segment| segment.file);
+        if let Some(file) = left {
+            tracing::warn!("deleted records stay on the disk until {} can be copied", file.log_name());
+            self.note_deletion();
+        }
+        // A crash before this makes the next run erase again.
+        self.hasten_checkpoint(now + self.limits.checkpoint_delay);
+    }
+
+    /// To be asked only between two passes.
+    pub(super) fn next_segment_to_erase(&mut self) -> Option<FileId> {
+        let erasure = self.erasures.running.as_ref().filter(|it| it.stage == Stage::Copying)?;
+        let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
+        let file = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
+        mark!("storage: an erasure copies a segment", if file.is_some());
+        match file {
+            Some(file) => _ = self.erasures.running.as_mut()?.tried.insert(file),
+            None => self.erasures.enter(Stage::Checkpoint { is_last: true, has_begun: false }),
+        }
+        file
+    }
+}
