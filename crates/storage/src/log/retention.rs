@@ -169,7 +169,7 @@ impl Log {
     pub(crate) fn hides_records_in(&self, segment: &Segment, start: Offset) -> bool {
         let copied_from =
             self.trimming.copy.filter(|&(file, _)| file == segment.file).map_or(0, |(_, from)| from);
-        segment.base.max(copied_from) < start || segment.least_batch_bytes == 0
+        segment.base.max(copied_from) < start.min(self.start()) || segment.least_batch_bytes == 0
     }
 
     pub(crate) fn starts_within_unflushed_batch(&self) -> bool {
