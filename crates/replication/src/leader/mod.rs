@@ -8,6 +8,7 @@
 mod confirm;
 mod deletion;
 mod drought;
+mod feeding;
 mod in_sync;
 mod lease;
 mod matching;
@@ -27,11 +28,11 @@ use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
 use self::drought::Drought;
+pub use self::feeding::{BATCH_OVERHEAD, Fed};
 use self::lease::Renewals;
 pub use self::lease::{Arrival, Lease};
 use self::progress::{Durability, Feed, Progress};
 use self::retries::Doubted;
-pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};

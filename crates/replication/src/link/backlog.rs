@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId};
 
+use super::peer::{Link, Peer, WINDOW};
+
 /// A round makes up for no more than the writes of this time. A follower whose rounds take longer is short of bandwidth or
 /// of disk, and larger rounds would only keep the live writes behind them waiting.
 const LONGEST_MADE_UP: Duration = Duration::from_millis(250);
@@ -56,5 +58,45 @@ impl Backlog {
         for (_, is_awaited) in self.loading.extract_if(.., |(loading, _)| *loading == id) {
             if is_awaited { &mut self.awaited } else { &mut self.queue }.push_front(id);
         }
+    }
+}
+
+impl Peer {
+    pub fn fall_behind(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.queue.push_back(id);
+        }
+    }
+
+    pub fn fall_further_behind(&mut self, now: Moment, weight: usize) {
+        self.link.iter_mut().for_each(|link| link.backlog.grow(now, weight));
+    }
+
+    /// A write that needs this follower has found the window full.
+    pub fn overflow(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.awaited.push_back(id);
+        }
+    }
+
+    pub fn handle_loaded(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.handle_loaded(id);
+        }
+    }
+
+    pub fn is_ready_for_round(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| {
+            !link.backlog.queue.is_empty()
+                && (link.credited >= link.backlog.round_end || link.backlog.unspent > 0)
+        })
+    }
+
+    /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
+    pub fn is_ready_for_awaited(&self) -> bool {
+        self.link.as_ref().is_some_and(|Link { backlog, sent, credited, .. }| {
+            !backlog.awaited.is_empty()
+                && (sent - credited < WINDOW.get() / 2 || *credited >= backlog.awaited_end)
+        })
     }
 }

@@ -15,7 +15,7 @@ use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
-const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
+pub(super) const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_millis(400);
@@ -143,44 +143,6 @@ impl Peer {
     pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
         self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
-    }
-
-    pub fn fall_behind(&mut self, id: PartitionId) {
-        if let Some(link) = &mut self.link {
-            link.backlog.queue.push_back(id);
-        }
-    }
-
-    pub fn fall_further_behind(&mut self, now: Moment, weight: usize) {
-        self.link.iter_mut().for_each(|link| link.backlog.grow(now, weight));
-    }
-
-    /// A write that needs this follower has found the window full.
-    pub fn overflow(&mut self, id: PartitionId) {
-        if let Some(link) = &mut self.link {
-            link.backlog.awaited.push_back(id);
-        }
-    }
-
-    pub fn handle_loaded(&mut self, id: PartitionId) {
-        if let Some(link) = &mut self.link {
-            link.backlog.handle_loaded(id);
-        }
-    }
-
-    pub fn is_ready_for_round(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| {
-            !link.backlog.queue.is_empty()
-                && (link.credited >= link.backlog.round_end || link.backlog.unspent > 0)
-        })
-    }
-
-    /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
-    pub fn is_ready_for_awaited(&self) -> bool {
-        self.link.as_ref().is_some_and(|Link { backlog, sent, credited, .. }| {
-            !backlog.awaited.is_empty()
-                && (sent - credited < WINDOW.get() / 2 || *credited >= backlog.awaited_end)
-        })
     }
 
     pub fn credit(&mut self, now: Moment, bytes: usize) {
