@@ -16,6 +16,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::message::{Mending, Message, Session};
 use crate::patience::ASK_AGAIN;
+use crate::replacing::offer_for_replacement;
 use crate::review::Asks;
 use crate::role::Role;
 
@@ -190,8 +191,12 @@ impl Replicas {
                     (damage.turn + 1, MOST_DOUBLINGS.min(damage.late_answers + 1));
             }
             // Followers get the leader's empty batches as a patch.
-            let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
-            let given_up = if leads { cx.given_up_damage(id) } else { Vec::new() };
+            let leader = self
+                .roles
+                .get(&id)
+                .and_then(|role| if let Role::Leader(it) = role { Some(it) } else { None });
+            let may_fill = leader.is_some_and(|leader| leader.may_step_over_skips(cx));
+            let given_up = if may_fill { cx.given_up_damage(id) } else { Vec::new() };
             if !given_up.is_empty() {
                 cx.store.step_over(now, id, &given_up, true);
             }
@@ -199,7 +204,13 @@ impl Replicas {
             if !lost.is_empty() {
                 cx.store.step_over(now, id, &lost, false);
             }
-            let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            let mut sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            // A follower of another generation may have holes there, and so is the last resort.
+            let is_current =
+                |&(broker, _): &_| leader.is_some_and(|it| it.shares_generation_with(cx, broker));
+            if !damage.is_old(now) && sources.iter().any(is_current) {
+                sources.retain(is_current);
+            }
             if awaited >= MOST_AWAITED || sources.is_empty() {
                 continue;
             }
@@ -218,21 +229,27 @@ impl Replicas {
         let (id, cx) = (session.partition, &mut self.cx);
         let is_matched = |role: &&mut Role| role.matched_sessions().contains(&(from, session));
         let Some(role) = self.roles.get_mut(&id).filter(is_matched) else { return };
-        if let Mending::Want(offsets) = said {
+        if let Some(offsets) = wanted(cx.log(id), &said) {
             if let Some(answer) = answer(cx, id, offsets) {
                 cx.links.send(from, &Message::Mending(session, answer));
             }
             return;
         }
+        offer_for_replacement(cx, &mut self.wants, id, &said);
         let Some(damage) = self.damaged.get_mut(&id) else { return };
         (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
         let is_of_no_use = match said {
-            Mending::Want(_) | Mending::Loading => false,
+            Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => false,
             Mending::Patch(patch) => {
-                (damage.unmended_since, damage.lacking) = (None, BTreeMap::new());
-                let outcome = cx.store.mend(cx.now.at, id, patch);
-                if let (Err(Unfitting), Role::Follower(follower)) = (outcome, role) {
-                    follower.give_up_mending(cx);
+                let Range { start, end } = patch.offsets();
+                let outcome = cx.store.mend(cx.now.at, id, patch.knowing(cx.image.skips(id)));
+                match (outcome, role) {
+                    // Its patches would fit once it had compacted, which a damaged log does not.
+                    (Err(Unfitting), Role::Leader(leader)) if leader.has_damaged_follower(from) => {
+                        damage.lacking.extend(damage.is_old(cx.now.at).then_some(((start, from), end)));
+                    }
+                    (Err(Unfitting), Role::Follower(follower)) => follower.give_up_mending(cx),
+                    _ => (damage.unmended_since, damage.lacking) = (None, BTreeMap::new()),
                 }
                 outcome.is_err()
             }
@@ -251,7 +268,10 @@ impl Replicas {
     /// Some or all of the log's damage is gone.
     pub(crate) fn handle_mended(&mut self, id: PartitionId) {
         match self.roles.get_mut(&id) {
-            Some(Role::Leader(leader)) => leader.feed_the_stranded(&mut self.cx),
+            Some(Role::Leader(leader)) => {
+                leader.review_generation(&mut self.cx);
+                leader.feed_the_stranded(&mut self.cx);
+            }
             Some(Role::Follower(follower)) => follower.review_damage(&mut self.cx),
             _ => {}
         }
@@ -290,6 +310,17 @@ impl Replicas {
         found.caught_up.truncate(Unreadable::MOST_LISTED);
         found.lost.truncate(Unreadable::MOST_LISTED);
         (found != *reported).then_some(Request::ReportUnreadable { found, as_of: cx.now.at - Moment::START })
+    }
+}
+
+fn wanted(log: &Log, said: &Mending) -> Option<Range<Offset>> {
+    match *said {
+        Mending::Want(Range { start, end }) => Some(start..end),
+        // A gap just before our damage must not pass for a part of it.
+        Mending::WantAnew(Range { start, end }) => {
+            Some(start..log.damage().map(|it| it.start).filter(|&it| it > start).fold(end, Offset::min))
+        }
+        _ => None,
     }
 }
 

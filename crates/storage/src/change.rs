@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers};
+use crate::log::{History, Label, PastProducers, Provenance};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -40,6 +40,7 @@ pub(crate) enum Change {
     Promise(Offset),
     /// Who has written, or will write, the records that the log has yet to get.
     Expect(History),
+    Provenance(Box<Provenance>),
 }
 
 impl Change {

@@ -32,6 +32,7 @@ mod mend;
 mod prefetch;
 mod probe;
 mod reads;
+mod replace;
 mod segment;
 mod set_aside;
 mod store;
@@ -42,7 +43,8 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{
-    Age, Cutoffs, Expiry, History, Label, Log, Original, Parting, PastProducers, Reign, SequenceCheck,
+    Age, Cutoffs, Expiry, Generation, History, Label, Log, Original, Parting, PastProducers, Provenance,
+    Reign, SequenceCheck,
 };
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
