@@ -20,7 +20,7 @@ import org.apache.kafka.common.serialization.*;
 /**
  * The official Kafka client, driven by a line of JSON for each call, which it answers with another.
  * A write leaves a ledger: for each partition, the CRC-32 of the record acknowledged at each offset, or 0.
- * A read holds every record against that ledger. Any error ends the process.
+ * A read holds every record against that, and may miss only those whose key came again. Any error ends the process.
  */
 public final class Client {
     static final byte[] TEXT = new byte[8 << 20];
@@ -102,6 +102,7 @@ public final class Client {
         double rate = call.path("rate").asDouble(0);
         String prefix = call.path("key_prefix").asText("key-");
         boolean oneByOne = call.path("one_by_one").asBoolean();
+        int[] order = keys == 0 ? null : keyOrder((int) keys, (int) records, call.path("mixed").asBoolean()), ends = new int[(int) keys];
         var ledger = new Ledger[partitions];
         for (int p = 0; p < partitions; p++) ledger[p] = new Ledger(topic, p);
         inThreads(producers, first -> {
@@ -112,8 +113,8 @@ public final class Client {
                 for (long n = first; n < records && !stopping; n += producers) {
                     long due = rate > 0 ? began + (long) (n * 1e9 / rate) : System.nanoTime();
                     while (System.nanoTime() < due) LockSupport.parkNanos(due - System.nanoTime());
-                    // Each round over the keys takes them in another order: the strides are primes above any count of keys.
-                    byte[] key = keys == 0 ? null : (prefix + n % keys * (n / keys % 2 == 0 ? 1_000_000_007L : 2_147_483_647L) % keys).getBytes();
+                    int keyNumber = keys == 0 ? -1 : order[(int) n];
+                    byte[] key = keys == 0 ? null : (prefix + keyNumber).getBytes();
                     int from = random.nextInt(TEXT.length - size), partition = (int) (n % partitions);
                     byte[] value = n >= keys && (n + 1) % tombstoneEvery == 0 ? null : Arrays.copyOfRange(TEXT, from, from + size);
                     int sum = checksum(key, value);
@@ -121,6 +122,9 @@ public final class Client {
                         if (e != null) fail(e);
                         waits.recordValue((System.nanoTime() - due) / 1000);
                         ledger[partition].note((int) where.offset(), sum);
+                        if (keys == 0) return;
+                        if (ends[keyNumber] > 0) ledger[partition].superseded.set(ends[keyNumber] - 1);
+                        ends[keyNumber] = (int) where.offset() + 1;
                     });
                     if (oneByOne) sent.get();
                 }
@@ -129,10 +133,22 @@ public final class Client {
         for (Ledger it : ledger) it.save();
     }
 
+    /** Every key once in each round. If mixed, low keys come far more often after the first round, and all is shuffled. */
+    static int[] keyOrder(int keys, int records, boolean mixed) {
+        var random = new SplittableRandom();
+        var order = new int[records];
+        for (int n = 0; n < records; n++) {
+            int place = random.nextInt(mixed ? 0 : n - n % keys, n + 1);
+            order[n] = order[place];
+            order[place] = mixed && n >= keys ? (int) (keys * Math.pow(random.nextDouble(), 4)) : n % keys;
+        }
+        return order;
+    }
+
     /** Reads a share of each partition, given as two fractions, once or again and again. */
     static Map<String, ?> read(JsonNode call, JsonNode range) throws Exception {
         String topic = call.get("topic").asText();
-        int count = call.get("partitions").asInt(), compacted = call.get("compacted_below").asInt();
+        int count = call.get("partitions").asInt();
         var partitions = IntStream.range(0, count).mapToObj(p -> new TopicPartition(topic, p)).toList();
         var ledger = new Ledger[count];
         for (int p = 0; p < count; p++) ledger[p] = new Ledger(topic, p);
@@ -157,11 +173,11 @@ public final class Client {
                     for (var record : polled) {
                         int p = record.partition(), offset = (int) record.offset();
                         if (next[p] >= end[p]) continue;
-                        if (offset < next[p] || offset > Math.max(next[p], compacted))
+                        if (offset < next[p] || offset > next[p] && offset > ledger[p].superseded.nextClearBit(next[p]))
                             throw new AssertionError(partitions.get(p) + " gave offset " + offset + " for " + next[p]);
                         if (ledger[p].sums[offset] != 0 && ledger[p].sums[offset] != checksum(record.key(), record.value()))
                             throw new AssertionError(partitions.get(p) + " has another record at " + offset);
-                        if (offset < compacted) superseded++;
+                        if (ledger[p].superseded.get(offset)) superseded++;
                         bytes += Math.max(record.serializedValueSize(), 0);
                         if ((next[p] = offset + 1) >= end[p]) unfinished--;
                     }
@@ -172,12 +188,15 @@ public final class Client {
     }
 
     static final class Ledger {
-        final Path file;
+        final Path file, bits;
+        final BitSet superseded;
         int[] sums;
         int end;
 
         Ledger(String topic, int partition) throws Exception {
             file = ledgers.resolve(topic + "-" + partition);
+            bits = Path.of(file + ".superseded");
+            superseded = Files.exists(bits) ? BitSet.valueOf(Files.readAllBytes(bits)) : new BitSet();
             byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
             sums = new int[end = saved.length / 4];
             ByteBuffer.wrap(saved).order(ByteOrder.nativeOrder()).asIntBuffer().get(sums);
@@ -194,6 +213,7 @@ public final class Client {
             var bytes = ByteBuffer.allocate(4 * end).order(ByteOrder.nativeOrder());
             bytes.asIntBuffer().put(sums, 0, end);
             Files.write(file, bytes.array());
+            Files.write(bits, Arrays.copyOf(superseded.toByteArray(), end / 8 + 1));
         }
     }
 

@@ -1,4 +1,4 @@
-"""A partition in which every key was written twice, and which is then made a compacted one."""
+"""A partition with twice as many records as keys, and which is then made a compacted one."""
 
 import time
 from collections.abc import Iterator
@@ -14,7 +14,8 @@ def write_twice(session: Session, replicas: list[int]) -> None:
     """The second time, one key in a hundred is deleted. Large records then close the last segment."""
     keys = session.row.size
     session.create({"keyed": [replicas]}, CONFIG)
-    session.write("keyed", records=2 * keys, keys=keys, tombstone_every=100, bytes=50, settings={"batch.size": 200_000})
+    shape = dict(keys=keys, mixed=session.row.mixed, tombstone_every=100)
+    session.write("keyed", records=2 * keys, **shape, bytes=50, settings={"batch.size": 200_000})
     large = SEGMENT_BYTES // 100_000 + 1
     session.write("keyed", records=large, keys=large, key_prefix="last-", bytes=100_000)
 
@@ -40,7 +41,7 @@ def compact(session: Session) -> Iterator[Json]:
     write_twice(session, [0])
     session.empty_page_cache()
     figures = compact_until_quiet(session)
-    old_values = session.check("keyed", compacted_below=keys)["superseded"]
+    old_values = session.check("keyed")["superseded"]
     yield figures | {"removed_percent": 100 - 100 * old_values / keys}
 
 
@@ -48,7 +49,7 @@ def compact_beside_writers(session: Session) -> Iterator[Json]:
     write_twice(session, [0, 1, 2])
     with session.live_writers() as live:
         yield {"s": compact_until_quiet(session)["s"]} | live()
-    session.check("keyed", compacted_below=session.row.size)
+    session.check("keyed")
 
 
 def owed(session: Session) -> Iterator[Json]:
@@ -67,7 +68,7 @@ def owed(session: Session) -> Iterator[Json]:
     session.expect("broker 2 to answer", lambda: session.live_brokers(2))
     leads_after_s = session.seconds_until(leads)
     with ThreadPoolExecutor() as pool:
-        readers = pool.map(lambda it: session.check("keyed", by=it, compacted_below=session.row.size), clients.values())
+        readers = pool.map(lambda it: session.check("keyed", by=it), clients.values())
         for kind, reader in zip(clients, readers):
             waits = {"longest_wait_s": reader["longest_s"], "leads_after_s": leads_after_s, "read_s": reader["s"]}
             yield {"client": kind} | waits | {"old_values": reader["superseded"]}

@@ -46,8 +46,13 @@ def read(call: Json) -> Json:
 
 
 def read_share(call: Json, first: float, last: float) -> Json:
-    topic, compacted = call["topic"], call["compacted_below"]
+    topic = call["topic"]
     sums = [array("I", (LEDGERS / f"{topic}-{it}").read_bytes()) for it in range(call["partitions"])]
+    bits = [(LEDGERS / f"{topic}-{it}.superseded").read_bytes() for it in range(call["partitions"])]
+
+    def is_superseded(partition: int, offset: int) -> int:
+        return bits[partition][offset >> 3] >> (offset & 7) & 1
+
     consumer = Consumer(BOOTSTRAP | {"group.id": "unused", "enable.auto.commit": False} | call["settings"])
     consumer.list_topics(topic)
     began = latest = time.monotonic()
@@ -64,10 +69,11 @@ def read_share(call: Json, first: float, last: float) -> Json:
                 p, offset, value = record.partition(), record.offset(), record.value() or b""
                 if due[p] >= end[p]:
                     continue
-                assert due[p] <= offset <= max(due[p], compacted), f"{topic}-{p} gave offset {offset} for {due[p]}"
+                may_skip = offset > due[p] and all(is_superseded(p, it) for it in range(due[p], offset))
+                assert offset == due[p] or may_skip, f"{topic}-{p} gave offset {offset} for {due[p]}"
                 found = crc32(value, crc32(record.key() or b""))
                 assert sums[p][offset] in (0, found), f"{topic}-{p} has another record at {offset}"
-                superseded, size, due[p] = superseded + (offset < compacted), size + len(value), offset + 1
+                superseded, size, due[p] = superseded + is_superseded(p, offset), size + len(value), offset + 1
                 unfinished -= due[p] >= end[p]
         if not call["again"] or time.monotonic() >= deadline:
             break

@@ -47,6 +47,7 @@ class Row(NamedTuple):
     far_ms: float = 0  # and to the last of them
     brokers: int = 3
     slow_reads: bool = False
+    mixed: bool = False  # keys are uneven, and every segment has old values
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
 
@@ -165,7 +166,7 @@ class Session:
 
     def read(self, topic: str, by: Client | None = None, **changes: Any) -> list[Json]:
         """What each consumer got. A wrong or missing record ends the run."""
-        call = dict(ranges=[(0, 1)], seconds=self.row.patience_s, again=False, compacted_below=0, settings={})
+        call = dict(ranges=[(0, 1)], seconds=self.row.patience_s, again=False, settings={})
         return (by or self.java)("read", topic=topic, partitions=self.widths[topic], **call | changes)["readers"]
 
     def check(self, topic: str, **changes: Any) -> Json:
