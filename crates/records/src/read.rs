@@ -77,6 +77,7 @@ impl<'a> Records<'a> {
     }
 
     /// `None` once the batch has held exactly the records that its header counts.
+    #[inline]
     pub fn next_record(&mut self) -> Result<Option<Record<'_>>, RecordError> {
         let encoded = match &mut self.source {
             Source::Plain([]) => None,
@@ -102,6 +103,7 @@ impl<'a> Records<'a> {
     }
 }
 
+#[inline]
 fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, RecordError> {
     const MALFORMED: RecordError = RecordError::Invalid("a record is malformed");
     let (_attributes, mut rest) = encoded.split_first().ok_or(MALFORMED)?;

@@ -6,15 +6,18 @@ use crate::RecordError;
 pub const MAX_SIZE: usize = 5;
 const MAX_SIZE_OF_LONG: usize = 10;
 
+#[inline]
 pub fn take(bytes: &mut &[u8]) -> Result<i64, RecordError> {
     take_up_to(MAX_SIZE, bytes)
 }
 
 /// Only a timestamp is one.
+#[inline]
 pub fn take_long(bytes: &mut &[u8]) -> Result<i64, RecordError> {
     take_up_to(MAX_SIZE_OF_LONG, bytes)
 }
 
+#[inline]
 fn take_up_to(size: usize, bytes: &mut &[u8]) -> Result<i64, RecordError> {
     let mut zigzag = 0u64;
     for (at, &byte) in bytes.iter().take(size).enumerate() {
@@ -37,6 +40,7 @@ pub fn put(out: &mut Vec<u8>, value: i64) {
 }
 
 /// Bytes that follow their length, where a length of -1 means none.
+#[inline]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, RecordError> {
     let length = take(bytes)?;
     if length == -1 {

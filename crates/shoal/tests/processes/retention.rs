@@ -74,6 +74,45 @@ fn compaction_keeps_each_keys_last_value_and_then_drops_the_tombstones() {
     eventually("compaction on the new leader", || is_compact(&cluster));
 }
 
+/// Each topic gets large batches, which go to shared files, and a small one. Nothing is written after the deletions.
+#[test]
+fn what_is_deleted_leaves_every_file_of_an_idle_cluster_by_the_deadline() {
+    const DEADLINE: Duration = Duration::from_secs(30);
+    let cluster = Cluster::of(3);
+    cluster.shell(&format!("shoal settings set erasure.deadline.ms={}", DEADLINE.as_millis()));
+    let folders =
+        Vec::from_iter((0..3).map(|it| cluster.layout().data_dir(it).display().to_string())).join(" ");
+    let files_with = |text: &str| cluster.shell(&format!("grep -rlsF {text} {folders}; true"));
+    for topic in ["dropped", "expired", "cut", "compacted"] {
+        cluster.shell(&format!("shoal topic create {topic} --partitions 1"));
+        cluster.shell(&format!("seq 20000 | sed s/$/:secret-of-{topic}/ | shoal produce {topic} -s:"));
+        cluster.shell(&format!("printf '0:secret-of-{topic}\\nother:stays' | shoal produce {topic} -s:"));
+        let files = files_with(&format!("secret-of-{topic}"));
+        assert!(
+            files.contains("journal-shared") && (files.contains("journal-0") || files.contains("journal-1")),
+            "{files}"
+        );
+    }
+
+    let cut = cluster.file("cut.json", r#"{"partitions":[{"topic":"cut","partition":0,"offset":20001}]}"#);
+    cluster.tool("DeleteRecordsCommand", &format!("--offset-json-file {cut}"), &["low_watermark: 20001"]);
+    cluster.ask(async |client| client.delete_topic("dropped").await).unwrap();
+    cluster.shell("shoal topic set expired retention.ms=1");
+    cluster.shell("seq 0 20000 | sed s/$/:new/ | shoal produce compacted -s:");
+    cluster.shell("shoal topic set compacted cleanup.policy=compact max.compaction.lag.ms=1");
+    let served = || cluster.shell("for topic in expired cut compacted; do shoal consume $topic; done");
+    eventually("the records to be served no more", || !served().contains("secret"));
+
+    let deleted = Instant::now();
+    eventually("the files to be clean", || {
+        let (waited, files) = (deleted.elapsed(), files_with("secret-of-"));
+        assert!(files.is_empty() || waited < DEADLINE, "{files}");
+        files.is_empty()
+    });
+    let left = served();
+    assert_eq!((left.matches("stays").count(), left.matches("new").count()), (2, 20_001));
+}
+
 fn cluster_with(settings: &[(&str, &str)]) -> Cluster {
     let mut cluster = Cluster::of(3);
     let settings = settings.iter().map(|&(key, value)| (key.to_owned(), value.to_owned())).collect();

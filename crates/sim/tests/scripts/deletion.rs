@@ -311,6 +311,13 @@ fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
     let smallest_rounds = [("replication: bytes of a round", 1)].into();
     apart_on(Setup { lowered: smallest_rounds, ..Setup::of(8) }, async |sim| {
         let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
+        // Compaction leaves a batch for each of a few keys, and the last five of each producer.
+        for _ in 0..10 {
+            let mut producer = sim.producer(&partition).await;
+            for _ in 0..5 {
+                producer.write().await;
+            }
+        }
         let mut producer = sim.producer(&partition).await;
         (producer.record_bytes, producer.tombstone_share) = (2000, 0.2);
         for _ in 0..200 {

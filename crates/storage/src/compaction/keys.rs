@@ -18,6 +18,8 @@ use crate::trouble::Trouble;
 
 /// What a key costs in a bucket.
 pub(super) const KEY_BYTES: u64 = 40;
+/// Look-ups in a row wait for memory together.
+const LOOKED_UP_TOGETHER: usize = 256;
 
 /// Half of a salted BLAKE3. Nobody can choose keys that collide, or that crowd one bucket.
 pub(super) type Digest = [u64; 2];
@@ -71,6 +73,7 @@ impl Places {
 
 pub(super) struct Keys {
     salt: [u8; blake3::KEY_LEN],
+    hashed: Vec<(Digest, Place, bool)>,
     /// There are as many as each holds keys.
     buckets: Vec<Bucket>,
     scratch: Scratch,
@@ -106,6 +109,7 @@ impl Keys {
     pub fn new(name: String, salt: &[u8], limits: &Limits) -> Self {
         Self {
             salt: blake3::hash(salt).into(),
+            hashed: Vec::new(),
             buckets: (0..(limits.keys / KEY_BYTES).isqrt()).map(|_| Bucket::default()).collect(),
             scratch: Scratch { name, written: 0, unwritten: Vec::new(), slice: limits.slice },
             dropped: Places::default(),
@@ -116,41 +120,39 @@ impl Keys {
         self.scratch.written + self.scratch.unwritten.len() as u64
     }
 
-    fn digest(&self, key: &[u8]) -> (Digest, usize) {
+    /// A record that is noted replaces all earlier ones with its key. Any other is only checked, and must come after those.
+    pub fn add(&mut self, disk: &dyn Disk, key: &[u8], place: Place, is_noted: bool) -> Result<(), Trouble> {
         let hash = blake3::keyed_hash(&self.salt, key);
         let mut bytes = hash.as_slice();
-        ([bytes.get_u64(), bytes.get_u64()], (bytes.get_u32() % self.buckets.len() as u32) as usize)
+        self.hashed.push(([bytes.get_u64_le(), bytes.get_u64_le()], place, is_noted));
+        if self.hashed.len() < LOOKED_UP_TOGETHER { Ok(()) } else { self.look_up(disk) }
     }
 
-    /// The record replaces all earlier ones with its key.
-    pub fn note(&mut self, disk: &dyn Disk, key: &[u8], place: Place) -> Result<(), Trouble> {
-        let ((digest, at), most) = (self.digest(key), self.buckets.len());
-        let bucket = &mut self.buckets[at];
-        bucket.note(digest, place, &mut self.dropped);
-        if bucket.latest.len() > most {
-            mark!("storage: compaction spills keys");
-            bucket.spills.push_back(self.scratch.spill(disk, bucket.latest.drain(), true)?);
-        }
-        Ok(())
-    }
-
-    /// The record replaces none, but may be replaced. No key is noted after this.
-    pub fn check(&mut self, disk: &dyn Disk, key: &[u8], place: Place) -> Result<(), Trouble> {
-        let ((digest, at), most) = (self.digest(key), self.buckets.len());
-        let bucket = &mut self.buckets[at];
-        if bucket.spills.is_empty() {
-            bucket.check(digest, place, &mut self.dropped);
-            return Ok(());
-        }
-        bucket.unchecked.push((digest, place));
-        if bucket.unchecked.len() > most / 2 {
-            bucket.spills.push_back(self.scratch.spill(disk, bucket.unchecked.drain(..), false)?);
+    fn look_up(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
+        let most = self.buckets.len();
+        for (digest, place, is_noted) in self.hashed.drain(..) {
+            let bucket = &mut self.buckets[(digest[0] as u32 % most as u32) as usize];
+            if is_noted {
+                bucket.note(digest, place, &mut self.dropped);
+                if bucket.latest.len() > most {
+                    mark!("storage: compaction spills keys");
+                    bucket.spills.push_back(self.scratch.spill(disk, bucket.latest.drain(), true)?);
+                }
+            } else if bucket.spills.is_empty() {
+                bucket.check(digest, place, &mut self.dropped);
+            } else {
+                bucket.unchecked.push((digest, place));
+                if bucket.unchecked.len() > most / 2 {
+                    bucket.spills.push_back(self.scratch.spill(disk, bucket.unchecked.drain(..), false)?);
+                }
+            }
         }
         Ok(())
     }
 
     /// Reads a slice of the scratch file back. Returns `true` once all is, and the file is gone.
     pub fn resolve(&mut self, disk: &dyn Disk) -> Result<bool, Trouble> {
+        self.look_up(disk)?;
         self.scratch.write(disk)?;
         let (mut bytes, mut read) = (Vec::new(), 0);
         while let Some(bucket) = self.buckets.last_mut() {

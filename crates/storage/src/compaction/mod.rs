@@ -258,10 +258,7 @@ impl Pass {
                 inflated += record.size() as u64 + KEY_BYTES;
                 // The key of a transaction's marker says what kind it is, and is none of the topic's.
                 let Some(key) = record.key.filter(|_| is_its_turn && !header.is_control()) else { continue };
-                match replaces {
-                    true => self.keys.note(disk, key, place)?,
-                    false => self.keys.check(disk, key, place)?,
-                }
+                self.keys.add(disk, key, place, replaces)?;
                 self.noted_records += u64::from(replaces);
                 if record.value.is_none() && record.offset < self.plan.horizon {
                     self.keys.dropped.insert(place);
