@@ -34,7 +34,7 @@ def old_password_behind_a_cut(cluster):
 def right_is_removed_behind_a_cut(cluster):
     """The broker that is cut off has the only copy of a partition, and goes on serving it. So the command must fail."""
     cluster.segment(3), locked(cluster, 3)
-    assert cluster.cli("topic create single --partitions 3 --replicas 1").returncode == 0
+    assert cluster.cli("topic create single --partitions 3 --copies 1").returncode == 0
     if FAULT:
         cluster.cut([3])
     time.sleep(6)

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../docs/known-issues.md).
 
-## Fixed (286)
+## Fixed (287)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [clocks-wrong-together](bug-clocks-wrong-together.md),
@@ -116,20 +116,21 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lease-uses-up-the-wait-for-the-disk](bug-lease-uses-up-the-wait-for-the-disk.md), [limping-leader](bug-limping-leader.md),
   [login-test-is-weaker](bug-login-test-is-weaker.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
   [long-probation](bug-long-probation.md), [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
-  [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md),
-  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
-  [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
-  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md),
-  [proxy-reload](bug-proxy-reload.md), [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md),
-  [reassignment-undone](bug-reassignment-undone.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
-  [repeated-damage-voids-election](bug-repeated-damage-voids-election.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
-  [restarts-starve-scrub](bug-restarts-starve-scrub.md), [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md),
-  [rivals-both-make-way](bug-rivals-both-make-way.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md),
-  [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
-  [slow-network-drops-followers](bug-slow-network-drops-followers.md), [slower-disk-carousel](bug-slower-disk-carousel.md),
-  [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [small-mismatches-with-kafka](bug-small-mismatches-with-kafka.md),
-  [start-blames-the-write](bug-start-blames-the-write.md), [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md),
-  [tcp-blocked](bug-tcp-blocked.md), [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
+  [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-goes-untold](bug-mended-damage-goes-untold.md),
+  [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
+  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md),
+  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
+  [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
+  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
+  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
+  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [restarts-starve-scrub](bug-restarts-starve-scrub.md),
+  [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md), [rivals-both-make-way](bug-rivals-both-make-way.md),
+  [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md),
+  [short-lines-too-large](bug-short-lines-too-large.md), [slow-network-drops-followers](bug-slow-network-drops-followers.md),
+  [slower-disk-carousel](bug-slower-disk-carousel.md), [slower-disk-then-blackout](bug-slower-disk-then-blackout.md),
+  [small-mismatches-with-kafka](bug-small-mismatches-with-kafka.md), [start-blames-the-write](bug-start-blames-the-write.md),
+  [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md), [tcp-blocked](bug-tcp-blocked.md),
+  [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [unopenable-segment-counts-as-full](bug-unopenable-segment-counts-as-full.md),
   [upgrade-never-run](bug-upgrade-never-run.md), [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md),
   [young-gap](bug-young-gap.md).

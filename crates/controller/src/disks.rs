@@ -58,6 +58,15 @@ impl Frames {
     }
 }
 
+/// Nothing is left to decide, but the operator should know of a disk that loses data.
+pub fn hear_mended(draft: &mut Draft, broker: BrokerId, mut mended: Vec<PartitionId>) {
+    mended.retain(|&id| draft.image().partition(id).is_some());
+    if !mended.is_empty() {
+        let copies = words::partitions(draft.image(), &mended);
+        draft.note_damage(format!("broker {broker} found damage in {copies}, which is gone again"));
+    }
+}
+
 /// A disk goes back as a whole, so what one of its logs lacks casts doubt on all.
 pub fn contradict(draft: &mut Draft, broker: BrokerId, id: PartitionId) {
     if draft.image().disk_of(broker).is_some_and(|disk| !disk.may_be_old()) {

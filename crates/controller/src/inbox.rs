@@ -96,7 +96,7 @@ impl Inbox {
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
-            Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportDamage(damaged) | Request::ReportMended(damaged) => damaged.len(),
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),

@@ -200,6 +200,7 @@ impl Controller {
 
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
+                Request::ReportMended(mended) => disks::hear_mended(&mut draft, from.id, mended),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
                 }

@@ -83,6 +83,8 @@ pub enum Request {
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
     /// The sender's clients keep asking for a topic of this name, and there is none.
     ReportMissingTopic(String),
+    /// These copies were damaged and are whole again, and it never came to a [`Self::ReportDamage`].
+    ReportMended(Vec<PartitionId>),
 }
 
 impl Request {

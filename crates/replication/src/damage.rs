@@ -39,6 +39,7 @@ pub struct Damage {
     /// Whether we were trusted when this run found it.
     pub was_trusted: bool,
     report: Report,
+    was_reported: bool,
     reread_to_skip: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
@@ -137,7 +138,8 @@ impl Replicas {
     /// Adds what the controller should hear of now.
     pub(crate) fn review_damage(&mut self, asks: &mut Asks) {
         let cx = &mut self.cx;
-        self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
+        let ended = self.damaged.extract_if(.., |&id, _| !cx.store.log(id).is_some_and(Log::is_damaged));
+        asks.mended.extend(ended.filter(|(_, damage)| !damage.was_reported).map(|(id, _)| id));
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             // They are taken in every role, so that none is older than the last review.
@@ -171,6 +173,7 @@ impl Replicas {
             if ours.is_empty() {
                 damage.report = Report::Unsent;
             } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {
+                damage.was_reported = true;
                 asks.damage.extend(damage.report.is_due(cx).then_some(id));
                 asks.needs_echo |= matches!(damage.report, Report::AwaitsEcho(_));
             }

@@ -19,6 +19,7 @@ pub struct Asks {
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
+    pub mended: Vec<PartitionId>,
     pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
     verified: Vec<(PartitionId, u32)>,
 }
@@ -35,6 +36,7 @@ impl Asks {
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
+            any(self.mended, Request::ReportMended),
             any(self.skips, Request::GiveUp),
             any(self.verified, Request::ReportVerified),
         ];
