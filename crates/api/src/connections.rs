@@ -165,7 +165,16 @@ impl Connections {
         connection.replies.push_back(None);
         let present_at = echo.map_or(0, |_| connection.fence.present.index);
         let listener = connection.origin.listener;
- Some(Responder { listener, connection: id, header, rights, memory: request.memory(), echo, present_at, turn })
+        Some(Responder {
+            listener,
+            connection: id,
+            header,
+            rights,
+            memory: request.memory(),
+            echo,
+            present_at,
+            turn,
+        })
     }
 
     pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {
@@ -206,6 +215,10 @@ impl Connections {
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {
         self.open.get(&id).map(|connection| &connection.origin)
+    }
+
+    pub fn rights(&self, id: ConnectionId) -> Option<&Rights> {
+        self.open.get(&id)?.rights.as_ref()
     }
 
     pub fn has_logged_in(&self, id: ConnectionId) -> bool {

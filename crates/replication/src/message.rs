@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Reign};
+use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
 use crate::fingerprints::Fingerprints;
 
@@ -66,6 +66,8 @@ pub enum Mending {
     Loading,
     /// I cannot read the first of them either, or have yet to get it. The same goes for all of these.
     Lacks(Range<Offset>),
+    /// My copy of these offsets is outdated.
+    WantAnew(Range<Offset>),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.
@@ -113,6 +115,7 @@ pub struct Position {
     pub is_full: bool,
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +149,14 @@ pub enum FromLeader {
     Ages(Vec<Age>),
     /// Before I can say whether your log is a prefix of mine, show me its batches from here on.
     Show(Offset),
+    /// The batches that follow may have been compacted.
+    Basis(Box<Provenance>),
+    /// Your log is not of my generation. Unless mine `is_served`, no reader has got past the skip for which that began.
+    Outdated {
+        leader: Box<Provenance>,
+        has_your_basis: bool,
+        is_served: bool,
+    },
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.

@@ -2,7 +2,7 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else.
+//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
 
 mod absence;
 mod addresses;
@@ -12,6 +12,7 @@ mod copied_folders;
 mod crowding;
 mod disaster;
 mod drained;
+mod holes;
 mod late_mount;
 mod load;
 mod lone_voter;
@@ -40,6 +41,9 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
     match Dice::new(!seed).chance(0.06) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
+        false if seed % 40 == 39 => {
+            Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
+        }
         false => Sim::run(setup, storm),
     }
 }
@@ -124,7 +128,6 @@ async fn storm(sim: Sim) {
     address_trouble.into_iter().for_each(|task| sim.cancel(task));
     sim.grow_disks();
     sim.heal();
-    sim.spawn(async |sim| keep_minimums_within_reach(&sim).await);
     sim.spawn(async |sim| lift_quotas(&sim).await);
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
@@ -168,24 +171,5 @@ async fn lift_quotas(sim: &Sim) {
             }
         }
         sim.sleep(secs(1)).await;
-    }
-}
-
-/// A partition with fewer copies than its topic's minimum takes no writes, until the operator notices. Only a minimum
-/// that the operator has changed is lowered, since this would otherwise hide a copy that the brokers have dropped.
-async fn keep_minimums_within_reach(sim: &Sim) {
-    loop {
-        for topic in sim.image().topics() {
-            let copies = topic.partitions.iter().map(|partition| partition.destination().count()).min();
-            let was_changed =
-                |of| sim.world().checks.ledger.terms.may_have_changed(of, "min.insync.replicas");
-            if let Some(copies) = copies.filter(|&copies| copies < topic.config.min_in_sync)
-                && (was_changed(Some(&topic.name)) || was_changed(None))
-            {
-                let lowered = [("min.insync.replicas", Some(copies.to_string()))];
-                _ = sim.configure_at(sim.any_broker(), Some(&topic.name), &lowered).await;
-            }
-        }
-        sim.sleep(ms(500)).await;
     }
 }

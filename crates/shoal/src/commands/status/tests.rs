@@ -110,8 +110,10 @@ fn partitions_that_refuse_writes() {
     expect![[r#"
         Failing. Writes are refused on 3 of 6 partitions.
 
-        - No leader for 1 partition; orders-3 is waiting for broker 3 or broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
-          Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.
+        - Restarted copies wait for brokers 3, 4, which may hold more.
+          Bring back what is missing, or go on without it: `shoal gone 3 4`. That loses any acknowledged write that the other disks have forgotten, as after a return to a snapshot.
+        - No leader for 1 partition; orders-3 is waiting for broker 3 and broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
+          They can be neither written nor read meanwhile.
         - Too few copies with disk space to take writes on 1 partition.
           Delete a topic, shorten retention or grow the disks. The first two work with no byte free.
         - Too few copies in sync to take writes on 1 partition.
@@ -184,18 +186,11 @@ fn a_damaged_copy_is_named_and_takes_writes() {
 }
 
 #[test]
-fn a_minimum_that_can_never_be_met() {
+fn a_minimum_above_the_count_of_copies_asks_for_all_of_them() {
     let mut sample = cluster(3);
-    let config = TopicConfig { min_in_sync: 4, ..TopicConfig::default() };
+    let config = TopicConfig::parse([("min.insync.replicas".into(), "4".into())].into()).unwrap();
     apply(&mut sample, [Record::TopicConfigured(TopicId(0), Box::new(config))]);
-    expect![[r#"
-        Failing. Writes are refused on all 3 partitions.
-
-        - Too few copies in sync to take writes on 3 partitions.
-          Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.
-        - Topic orders has fewer copies than its min.insync.replicas.
-          It takes no writes until you lower that setting or add copies."#]]
-    .assert_eq(shown(&sample).split_once("\n\ncluster").unwrap().0);
+    assert_eq!(shown(&sample), shown(&cluster(3)));
 }
 
 #[test]
