@@ -24,6 +24,8 @@ pub enum Error {
     Unsupported(i16),
     #[error("a message does not follow the Kafka protocol ({0:#})")]
     Protocol(anyhow::Error),
+    #[error("the broker is of another release of Shoal, so use its binary for this command ({0})")]
+    OtherRelease(serde_json::Error),
     #[error("{}", message.clone().unwrap_or_else(|| format!("the broker answered {code}")))]
     Refused { code: ResponseError, message: Option<String> },
     #[error("an attempt got no clear answer and may have taken effect, so look before you try again: {0}")]
@@ -36,7 +38,7 @@ impl Error {
             Self::Unreachable { .. } | Self::Disconnected(_) | Self::TimedOut | Self::NoRoute => true,
             Self::Tls(_) | Self::Login(_) | Self::Unsupported(_) | Self::Protocol(_) => false,
             Self::Refused { code, .. } => code.is_retriable(),
-            Self::Unsure(_) => false,
+            Self::Unsure(_) | Self::OtherRelease(_) => false,
         }
     }
 

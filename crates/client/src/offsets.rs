@@ -9,11 +9,23 @@ use tokio::task::JoinSet;
 
 use crate::{Client, Target};
 
-/// By the timestamps that stand for them in Kafka's protocol.
 #[derive(Clone, Copy, Debug)]
 pub enum Edge {
-    Start = -2,
-    End = -1,
+    Start,
+    End,
+    /// The first record of this Unix time in ms, or later. The offset is -1 if there is none.
+    Time(i64),
+}
+
+impl Edge {
+    /// What stands for it in Kafka's protocol.
+    pub fn timestamp(self) -> i64 {
+        match self {
+            Self::Start => -2,
+            Self::End => -1,
+            Self::Time(unix_ms) => unix_ms.max(0),
+        }
+    }
 }
 
 /// By topic and partition.
@@ -34,7 +46,7 @@ impl Client {
                     .last_mut()
                     .expect("it was just added")
                     .partitions
-                    .push(wanted.with_timestamp(edge as i64));
+                    .push(wanted.with_timestamp(edge.timestamp()));
             }
         }
         let mut calls = JoinSet::new();

@@ -63,5 +63,5 @@ fn seal(question: &Question) -> EnvelopeRequest {
 fn open<T: DeserializeOwned>(response: EnvelopeResponse) -> Result<T> {
     let body = response.response_data.unwrap_or_default();
     check(response.error_code, str::from_utf8(&body).ok())?;
-    serde_json::from_slice(&body).map_err(|error| Error::Protocol(error.into()))
+    serde_json::from_slice(&body).map_err(Error::OtherRelease)
 }

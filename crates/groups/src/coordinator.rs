@@ -20,7 +20,7 @@ use crate::held::Held;
 use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
-use crate::{Asked, Doubt, Outcome, Refusal, Sender, TOPIC, Tick, Ticket, home_of};
+use crate::{Asked, Doubt, Outcome, Question, Refusal, Sender, TOPIC, Tick, Ticket, home_of};
 
 /// Read in one poll, over all shards, so that loading never holds up producers for long.
 const LOAD_BYTES: Threshold<usize> = threshold!("groups: bytes loaded in a poll", 64 << 10, 128);
@@ -28,6 +28,8 @@ const LOAD_BYTES: Threshold<usize> = threshold!("groups: bytes loaded in a poll"
 /// a small share of the broker's time.
 const REST: Duration = Duration::from_millis(250);
 const REST_PER_MIB: Duration = Duration::from_millis(25);
+/// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told that we are loading.
+const LOADING_IS_TOLD_AFTER: Duration = Duration::from_millis(100);
 /// Marks our waiters. Below it are a serial number and, in the lowest byte, the partition.
 const OURS: u64 = 1 << 63;
 const _: () = assert!(PARTITIONS <= 256);
@@ -74,6 +76,8 @@ pub struct Coordinator {
     /// With the connections whose clients are in doubt.
     doubts: Vec<(u64, Doubt)>,
     answers: VecDeque<(Ticket, Outcome)>,
+    /// Heartbeats that are refused, and when they will be told.
+    early_beats: VecDeque<(Moment, Ticket)>,
     topics_version: u64,
     rng: SmallRng,
     /// It counts the groups of the seats that serve.
@@ -93,6 +97,7 @@ impl Coordinator {
             tick: Tick::default(),
             doubts: Vec::new(),
             answers,
+            early_beats: VecDeque::new(),
             topics_version: 0,
             rng,
             room: Room::default(),
@@ -112,7 +117,9 @@ impl Coordinator {
         let seat = match seat {
             _ if group.len() > LONGEST_ID => Err(Refusal::InvalidGroupId),
             Some(seat) if seat.is_loading(replicas) => {
-                if !seat.early_commits.keep(now.at, asked) {
+                if matches!(asked.question, Question::Beat(_)) {
+                    self.early_beats.push_back((now.at + LOADING_IS_TOLD_AFTER, ticket));
+                } else if !seat.early_commits.keep(now.at, asked) {
                     self.answers.push_back((ticket, Err(Refusal::Loading)));
                 }
                 return 0;
@@ -234,6 +241,9 @@ impl Coordinator {
         if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
             return;
         }
+        while let Some((_, ticket)) = self.early_beats.pop_front_if(|(at, _)| *at <= now.at) {
+            self.answers.push_back((ticket, Err(Refusal::Loading)));
+        }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
         let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
         for seat in self.seats.values_mut() {
@@ -257,9 +267,10 @@ impl Coordinator {
         }
         self.busy = self.seats.values().any(|seat| matches!(seat.stage, Stage::Loading { .. }));
         mark!("groups: loading takes several polls", if allowance == 0);
+        let next_beat = self.early_beats.front().map(|&(at, _)| at);
         self.deadline = match allowance {
             0 => Some(now.at),
-            _ => earliest(self.seats.values().map(Seat::deadline)),
+            _ => earliest(self.seats.values().map(Seat::deadline).chain([next_beat])),
         };
     }
 

@@ -25,9 +25,16 @@ pub struct Record<'a> {
     pub value: Option<&'a [u8]>,
     /// The whole record after its length, headers included.
     pub(crate) encoded: &'a [u8],
+    headers: &'a [u8],
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    /// Their keys and values, in order.
+    pub fn headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
+        let mut rest = self.headers;
+        std::iter::from_fn(move || Some((varint::take_bytes(&mut rest).ok()??, varint::take_bytes(&mut rest).ok()?)))
+    }
+
     /// Before any compression.
     pub fn size(&self) -> usize {
         self.encoded.len()
@@ -109,7 +116,9 @@ fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, 
     let offset = header.base_offset().checked_add(varint::take(&mut rest)?).ok_or(MALFORMED)?;
     let key = varint::take_bytes(&mut rest)?;
     let value = varint::take_bytes(&mut rest)?;
-    for _ in 0..u32::try_from(varint::take(&mut rest)?).map_err(|_| MALFORMED)? {
+    let count = u32::try_from(varint::take(&mut rest)?).map_err(|_| MALFORMED)?;
+    let headers = rest;
+    for _ in 0..count {
         let _name = varint::take_bytes(&mut rest)?.ok_or(MALFORMED)?;
         let _value = varint::take_bytes(&mut rest)?;
     }
@@ -117,7 +126,7 @@ fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, 
         return Err(MALFORMED);
     }
     let timestamp = if header.has_log_append_time() { header.max_timestamp() } else { created };
-    Ok(Record { offset, timestamp, key, value, encoded })
+    Ok(Record { offset, timestamp, key, value, encoded, headers })
 }
 
 struct Window<'a> {

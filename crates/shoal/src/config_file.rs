@@ -15,12 +15,14 @@ const SECRETS: [&str; 3] = ["SHOAL_CLUSTER_SECRET", "SHOAL_ADMIN_PASSWORD", "SHO
 ///
 /// # Safety
 /// No other thread may be running.
-pub unsafe fn load(command: &clap::Command) -> Result<()> {
-    let Some(path) = named_in(env::args_os()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into)) else {
+pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()> {
+    let Some(path) = named_in(arguments.iter().cloned()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into)) else {
         return Ok(());
     };
-    let text =
-        fs::read_to_string(&path).with_context(|| format!("cannot read --config {}", path.display()))?;
+    let text = fs::read_to_string(&path).with_context(|| match path.to_string_lossy() {
+        typed if typed.contains('=') => format!("--config {typed} is no config of a topic, and no file"),
+        typed => format!("cannot read --config {typed}"),
+    })?;
     let settings = parse(&text, &names(command)).with_context(|| path.display().to_string())?;
     // Backwards, so that the last line about a setting is the one that counts.
     for (name, value) in settings.into_iter().rev().filter(|(name, _)| env::var_os(name).is_none()) {

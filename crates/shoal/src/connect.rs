@@ -21,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 pub struct Connect {
     /// Any brokers of the cluster
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_BOOTSTRAP")]
+    #[arg(alias = "bootstrap-server")]
     #[arg(value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
     bootstrap: Vec<String>,
     // Gains an encrypted connection to a broker that has proved its name; no gain was measured. It is off

@@ -3,7 +3,10 @@
 mod commands;
 mod config_file;
 mod connect;
+mod kafka_flags;
+mod position;
 mod print;
+mod units;
 
 use std::io;
 use std::path::PathBuf;
@@ -52,11 +55,12 @@ fn use_only_built_in_resolvers() {
 fn main() -> ExitCode {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     use_only_built_in_resolvers();
+    let arguments = kafka_flags::translate(std::env::args_os());
     // SAFETY: no other thread has been started.
-    if let Err(error) = unsafe { config_file::load(&Cli::command()) } {
+    if let Err(error) = unsafe { config_file::load(&Cli::command(), &arguments) } {
         return report(&error);
     }
-    match Cli::try_parse().map(|cli| cli.command.run()) {
+    match Cli::try_parse_from(arguments).map(|cli| cli.command.run()) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) => report(&error),
         Err(help) if !help.use_stderr() || help.kind() == DisplayHelpOnMissingArgumentOrSubcommand => {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use console::{Alignment, measure_text_width, pad_str, style};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use shoal_records::Record;
 
 #[derive(clap::Args, Clone, Copy)]
@@ -39,19 +39,9 @@ pub struct RecordFormat {
 
 impl RecordFormat {
     pub fn write(self, out: &mut impl Write, partition: Option<i32>, record: Record<'_>) -> io::Result<()> {
-        let Record { offset, timestamp, key, value, .. } = record;
+        let Record { key, value, .. } = record;
         if self.format.json {
-            let mut record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp});
-            for (name, bytes) in [("key", key), ("value", value)] {
-                // Under another name, so that no script takes the one for the other.
-                match bytes.map(str::from_utf8).transpose() {
-                    Ok(text) => record[name] = json!(text),
-                    Err(_) => {
-                        record[format!("{name}_base64")] = json!(bytes.map(|it| BASE64_STANDARD.encode(it)))
-                    }
-                }
-            }
-            return writeln!(out, "{record}");
+            return writeln!(out, "{}", record_as_json(partition, record));
         }
         if let Some(separator) = self.key_separator {
             out.write_all(key.unwrap_or_default())?;
@@ -60,6 +50,27 @@ impl RecordFormat {
         out.write_all(value.unwrap_or_default())?;
         writeln!(out)
     }
+}
+
+pub fn record_as_json(partition: Option<i32>, record: Record<'_>) -> Value {
+    let place = json!({"partition": partition, "offset": record.offset, "unix_ms": record.timestamp});
+    let mut object = with_key_and_value(place, record.key, record.value);
+    let headers = Vec::from_iter(record.headers().map(|(key, value)| with_key_and_value(json!({}), Some(key), value)));
+    if !headers.is_empty() {
+        object["headers"] = headers.into();
+    }
+    object
+}
+
+fn with_key_and_value(mut object: Value, key: Option<&[u8]>, value: Option<&[u8]>) -> Value {
+    for (name, bytes) in [("key", key), ("value", value)] {
+        // Under another name, so that no script takes the one for the other.
+        match bytes.map(str::from_utf8).transpose() {
+            Ok(text) => object[name] = json!(text),
+            Err(_) => object[format!("{name}_base64")] = json!(bytes.map(|it| BASE64_STANDARD.encode(it))),
+        }
+    }
+    object
 }
 
 /// Unlike `println!`, it fails without a panic when the reader has gone.

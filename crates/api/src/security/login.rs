@@ -313,6 +313,14 @@ impl Handler for SaslAuthenticateRequest {
             Stage::Challenged(challenge, claim) => {
                 let user = passwords.entropy.fingerprint_of_user(&claim.user);
                 let attempt = (user, Network::of(origin.address.ip()));
+                if now.at >= logins.quiet_until && passwords.has_only_another_hash(image, &claim) {
+                    let (user, mechanism) = (&claim.user, claim.credential.hash.mechanism());
+                    logins.quiet_until = now.at + WARN_EVERY;
+                    tracing::warn!(
+                        "client {} failed to log in: user {user:?} has no password for {mechanism}; see `shoal user set --mechanism`",
+                        origin.address
+                    );
+                }
                 let outcome = challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word));
                 if !logins.proofs.ask(now.at, to.connection, attempt, outcome.is_ok()) {
                     login.stage = Stage::Judged(to, outcome);

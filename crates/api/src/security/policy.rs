@@ -65,6 +65,11 @@ impl Passwords {
         self.credentials(image, user).contains(credential)
     }
 
+    pub(super) fn has_only_another_hash(&self, image: &Image, Claim { user, credential }: &Claim) -> bool {
+        let own = self.credentials(image, user);
+        !own.is_empty() && own.iter().all(|it| it.hash != credential.hash)
+    }
+
     pub(super) fn is_fixed(&self, user: &str) -> bool {
         user == Self::FIRST_ADMIN && !self.first_admin.is_empty()
     }

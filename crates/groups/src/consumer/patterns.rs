@@ -172,6 +172,13 @@ mod tests {
     }
 
     #[test]
+    fn sixty_patterns_that_a_client_has_joined_are_one() {
+        let patterns = Vec::from_iter((0..60).map(|number| format!(r"(^freight\.region{number}\.invoices-.*)")));
+        let names = (50..70).map(|number| format!("freight.region{number}.invoices-eu"));
+        assert_eq!(try_on(&image_with(names), &patterns.join("|")), (1, 10));
+    }
+
+    #[test]
     fn a_pattern_that_visits_ever_new_states_is_tried_a_few_topics_at_a_time() {
         let mut rng = SmallRng::seed_from_u64(1);
         let mut name = || String::from_iter((0..249).map(|_| if rng.random() { 'a' } else { 'b' }));

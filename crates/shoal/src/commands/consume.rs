@@ -1,6 +1,7 @@
 //! `shoal consume`: prints a topic's records. It joins no group and commits nothing, so looking disturbs nobody.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::connect::{Connect, find_topic, find_whole_topic};
+use crate::position::{self, Position, offsets_at};
 use crate::print::RecordFormat;
 
 /// All leaders are asked together, so a record may wait this long for an idle one.
@@ -32,14 +34,20 @@ const UNKNOWN: Offset = Offset::MAX;
 #[derive(clap::Args)]
 pub struct Args {
     topic: String,
-    /// Where to begin in each partition: start, end, an offset, or -N for the last N
-    #[arg(long, default_value = "start", allow_negative_numbers = true, value_parser = position)]
+    #[arg(help = format!("Where to begin in each partition: {}", position::CHOICES))]
+    #[arg(long, alias = "offset", default_value = "start", allow_negative_numbers = true)]
     from: Position,
+    // Kafka's name for the default.
+    #[arg(long, hide = true, conflicts_with = "from")]
+    from_beginning: bool,
+    /// Print only the records that have this key
+    #[arg(short, long)]
+    key: Option<OsString>,
     /// Wait for new records, instead of stopping at the present end
     #[arg(short, long)]
     follow: bool,
     /// Stop after this many
-    #[arg(short = 'n', long)]
+    #[arg(short = 'n', long, alias = "max-messages")]
     count: Option<u64>,
     /// [default: all]
     #[arg(short, long)]
@@ -48,22 +56,6 @@ pub struct Args {
     format: RecordFormat,
     #[command(flatten)]
     connect: Connect,
-}
-
-#[derive(Clone, Copy)]
-enum Position {
-    At(Offset),
-    BeforeEnd(Offset),
-}
-
-fn position(text: &str) -> Result<Position, &'static str> {
-    match (text, text.parse::<Offset>()) {
-        ("start", _) => Ok(Position::At(0)),
-        ("end", _) => Ok(Position::BeforeEnd(0)),
-        (_, Ok(offset @ 0..)) => Ok(Position::At(offset)),
-        (_, Ok(back)) => Ok(Position::BeforeEnd(back.saturating_neg())),
-        _ => Err("give start, end, an offset, or -N for the last N"),
-    }
 }
 
 /// What is left to read of one partition.
@@ -76,24 +68,33 @@ struct Part {
 
 type Parts = BTreeMap<i32, Part>;
 
-pub fn run(Args { topic: name, from, follow, count, partition, format, connect }: Args) -> Result<()> {
+pub fn run(Args { topic: name, from, key, follow, count, partition, format, connect, .. }: Args) -> Result<()> {
     connect.run(async |client| {
         let confirmed = find_whole_topic(&client, &name, TIME_TO_SETTLE).await?;
         let needs_list = confirmed.is_none() && partition.is_none();
         let (id, ranges) = bounds(&client, &name, partition, confirmed).await?;
         let listed = ranges.len();
-        let mut parts = Parts::new();
+        let (mut parts, mut timed) = (Parts::new(), BTreeMap::new());
+        if let Position::Time(time) = from {
+            let mut found = find_topic(&client, &name).await?;
+            found.partitions.retain(|it| ranges.contains_key(&it.partition_index));
+            ensure!(found.partitions.len() == listed, unreadable(&name));
+            timed = offsets_at(&client, &found, time).await?;
+        }
         for (at, Range { start, end }) in ranges {
             let first = match from {
                 Position::At(offset) => offset.max(start),
-                Position::BeforeEnd(_) if end == UNKNOWN => bail!(lacks_end(&name)),
+                Position::Start => start,
+                Position::Time(_) if timed.contains_key(&at) => timed[&at],
+                _ if end == UNKNOWN => bail!(lacks_end(&name)),
+                Position::Time(_) => end,
                 Position::BeforeEnd(back) => (end - back).max(start),
             };
             parts
                 .insert(at, Part { next: first.min(end), wanted: first..if follow { UNKNOWN } else { end } });
         }
         let mut printer =
-            Printer { out: BufWriter::new(io::stdout()), left: count.unwrap_or(u64::MAX), format };
+            Printer { out: BufWriter::new(io::stdout()), left: count.unwrap_or(u64::MAX), key, format };
         let mut topic = client.topic(&name).await?;
         let (mut moved_at, mut looked_at) = (Instant::now(), Instant::now());
         loop {
@@ -223,6 +224,7 @@ async fn fetch(client: &Client, topic: &Topic, parts: &Parts) -> Vec<PartitionDa
 struct Printer {
     out: BufWriter<io::Stdout>,
     left: u64,
+    key: Option<OsString>,
     format: RecordFormat,
 }
 
@@ -234,7 +236,8 @@ impl Printer {
             let batch = Batch::split_from(&mut bytes)?;
             let mut records = Records::of(&batch)?;
             while let Some(record) = records.next_record()? {
-                if record.offset >= from && part.wanted.contains(&record.offset) && self.left > 0 {
+                let has_key = self.key.as_ref().is_none_or(|key| record.key == Some(key.as_encoded_bytes()));
+                if has_key && record.offset >= from && part.wanted.contains(&record.offset) && self.left > 0 {
                     self.left -= 1;
                     self.format.write(&mut self.out, Some(answer.partition_index), record)?;
                 }

@@ -63,12 +63,12 @@ pub struct Rates {
     // There is none by default, since nobody knows the right number, and without logins all clients may look
     // alike. Set one where a tenant must keep to a known rate. See journal/fairness.md.
     /// Bytes a second that it may write to one broker
-    #[arg(long, value_name = "BYTES")]
+    #[arg(long, value_name = "BYTES", value_parser = rate)]
     produce: Option<NonZero<u64>>,
     // The same for a reader, and off for the same reasons: under 200 kB a second, Java read 200 and
     // librdkafka 208. Set one where a tenant's reads must keep to a known rate. See journal/fairness.md.
     /// Bytes a second that it may read from one broker
-    #[arg(long, value_name = "BYTES")]
+    #[arg(long, value_name = "BYTES", value_parser = rate)]
     consume: Option<NonZero<u64>>,
 }
 
@@ -148,4 +148,8 @@ async fn alter(client: &Client, entity: Entity, ops: Vec<OpData>) -> shoal_clien
         response.entries.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
     });
     altering.await
+}
+
+fn rate(typed: &str) -> Result<NonZero<u64>, String> {
+    NonZero::new(crate::units::bytes(typed)?).ok_or("a quota must be above zero".into())
 }

@@ -6,6 +6,7 @@ use shoal_client::{Client, Scope, Setting};
 use shoal_metadata::{tidy_config_name, tidy_config_value};
 
 use crate::print::Table;
+use crate::units;
 
 pub type Args = super::Family<Action>;
 
@@ -44,7 +45,7 @@ impl Changes {
         Self(
             settings
                 .into_iter()
-                .map(|(name, value)| (tidy_config_name(&name), Some(tidy_config_value(&value))))
+                .map(|(name, value)| (name, Some(value)))
                 .collect(),
         )
     }
@@ -74,9 +75,10 @@ impl Changes {
     }
 }
 
-pub fn assignment(text: &str) -> Result<(String, String), &'static str> {
+pub fn assignment(text: &str) -> Result<(String, String), String> {
     let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
-    Ok((name.to_owned(), value.to_owned()))
+    let name = tidy_config_name(name);
+    units::plain(&name, &tidy_config_value(value)).map(|value| (name, value))
 }
 
 pub fn table(settings: &[Setting]) -> Table {

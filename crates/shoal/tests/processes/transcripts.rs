@@ -10,7 +10,8 @@ use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
 /// Takes out what differs from run to run.
 const STEADY: &str = r"sed -E 's/[0-9a-f]{8}-[0-9a-f-]{27}/CLUSTER/; s/127[0-9.]+:[0-9]+( {2,})/HOST:PORT  /;
-    s/127[0-9.]+:[0-9]+/HOST:PORT/; s/ADDRESS {2,}/ADDRESS    /; s/^[0-9-]{10} [0-9:.]{12}/TIME/; s/:1[0-9]{12}/:TIME/'";
+    s/127[0-9.]+:[0-9]+/HOST:PORT/; s/ADDRESS {2,}/ADDRESS    /; s/^[0-9-]{10} [0-9:.]{12}/TIME/; s/:1[0-9]{12}/:TIME/;
+    s/from [0-9-]{10}T[0-9:]{8}Z,/from TIME,/'";
 
 fn check(cluster: &Cluster, environment: &str, name: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/snapshots").join(name);
@@ -25,6 +26,11 @@ fn check(cluster: &Cluster, environment: &str, name: &str) {
 #[test]
 fn topics_records_groups_and_settings() {
     check(&Cluster::of(1), "", "everyday.txt");
+}
+
+#[test]
+fn a_stuck_group_and_kafkas_flags() {
+    check(&Cluster::of(1), "export TZ=CET-1", "daily-work.txt");
 }
 
 #[test]

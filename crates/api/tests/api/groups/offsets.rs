@@ -126,6 +126,21 @@ fn a_new_coordinator_shows_nothing_until_its_whole_log_is_committed() {
 }
 
 #[test]
+fn a_member_that_repeats_its_join_at_once_is_not_refused_at_once() {
+    use shoal_wire::messages::ConsumerGroupHeartbeatRequest as Beat;
+    let mut cluster = cluster(1);
+    cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
+    move_coordinator(&mut cluster, 1);
+    let member = cluster.connect(1);
+    let join = Beat::default().with_group_id(group()).with_member_id("m".into()).with_rebalance_timeout_ms(1000);
+    cluster.send(member, 1, &join.with_subscribed_topic_names(Some(vec![])).with_topic_partitions(Some(vec![])));
+    cluster.wait(90);
+    assert!(cluster.receive::<Beat>(member, 1).is_none());
+    cluster.wait(20);
+    assert_eq!(cluster.receive::<Beat>(member, 1).unwrap().error_code, ErrorCode::CoordinatorLoadInProgress.code());
+}
+
+#[test]
 fn a_commit_waits_a_moment_for_a_new_coordinator_to_load() {
     for (loading_ms, code, offset) in [(300, 0, 6), (1500, ErrorCode::CoordinatorLoadInProgress.code(), 5)] {
         let mut cluster = cluster(1);

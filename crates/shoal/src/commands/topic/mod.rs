@@ -27,9 +27,9 @@ pub enum Action {
         #[arg(short, long, value_parser = clap::value_parser!(i32).range(1..))]
         partitions: Option<i32>,
         /// Of each partition [default: 3, or as many as there are brokers]
-        #[arg(short, long, value_parser = clap::value_parser!(i16).range(1..))]
+        #[arg(short, long, alias = "replication-factor", value_parser = clap::value_parser!(i16).range(1..))]
         copies: Option<i16>,
-        /// Such as retention.ms=86400000
+        /// Such as retention.ms=30d or retention.bytes=10GB
         #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
         settings: Vec<(String, String)>,
     },

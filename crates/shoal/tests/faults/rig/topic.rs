@@ -101,7 +101,7 @@ impl OwnTopic {
 
     /// The log start offset.
     pub fn start(&self, cluster: &Cluster) -> i64 {
-        let partition = ListOffsetsPartition::default().with_timestamp(Edge::Start as i64);
+        let partition = ListOffsetsPartition::default().with_timestamp(Edge::Start.timestamp());
         let topic = ListOffsetsTopic::default()
             .with_name(TopicName(self.name.into()))
             .with_partitions(vec![partition]);

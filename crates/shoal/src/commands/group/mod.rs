@@ -1,12 +1,14 @@
 //! `shoal group`: consumer groups, and how far behind they are.
 
+mod seek;
+mod why;
+
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use shoal_client::{Client, Edge, Group, Groups};
+use shoal_client::{Client, Group, Groups};
 use shoal_metadata::words::{count, number};
 
-use crate::connect::find_whole_topic;
 use crate::print::{self, Table};
 
 pub type Args = super::Family<Action>;
@@ -17,16 +19,12 @@ pub enum Action {
     List,
     /// Show a group's members, and its lag in each partition
     Describe { group: String },
+    /// Find where a group is stuck, show the record there, and say how to skip it
+    Why { group: String },
     /// Set where a stopped group will go on reading a topic
-    Seek { group: String, topic: String, to: To },
+    Seek(seek::Args),
     /// Forget a stopped group and its offsets
     Delete { group: String },
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum To {
-    Start,
-    End,
 }
 
 pub fn run(Args { action, format, connect }: Args) -> Result<()> {
@@ -39,21 +37,8 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::Describe { group } => {
             format.show(&find(&client, &group).await?.context(missing(&group))?, describe)
         }
-        Action::Seek { group, topic, to } => {
-            let found = find_whole_topic(&client, &topic, client.config().patience).await?;
-            let topics =
-                [found.context("no controller confirms the topic's partitions; see `shoal status`")?];
-            find(&client, &group).await?.as_ref().map(is_stopped).transpose()?;
-            let (edge, place) = match to {
-                To::Start => (Edge::Start, "start"),
-                To::End => (Edge::End, "end"),
-            };
-            let offsets = client.offsets(&topics, edge).await;
-            let is_whole = offsets.get(&topic).is_some_and(|found| found.len() == topics[0].partitions.len());
-            ensure!(is_whole, "some partitions of {topic} did not answer; see `shoal status`, and try again");
-            client.commit_offsets(&group, &offsets).await?;
-            format.done(format!("{group} will read {topic} from its {place}."))
-        }
+        Action::Why { group } => format.show(&why::diagnose(&client, &group).await?, why::explain),
+        Action::Seek(args) => format.done(seek::run(&client, args).await?),
         Action::Delete { group } => {
             is_stopped(&find(&client, &group).await?.context(missing(&group))?)?;
             client.delete_group(&group).await?;

@@ -1,0 +1,68 @@
+//! `shoal group seek`: commits new offsets for a group that has no members.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use shoal_client::{Client, Edge};
+
+use crate::connect::find_whole_topic;
+use crate::position::{self, Position, offsets_at};
+
+#[derive(clap::Args)]
+pub struct Args {
+    group: String,
+    topic: String,
+    #[arg(help = position::CHOICES, allow_negative_numbers = true)]
+    to: Position,
+    /// [default: all]
+    #[arg(short, long)]
+    partition: Option<i32>,
+}
+
+/// Says what it has done.
+pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Args) -> Result<String> {
+    let found = find_whole_topic(client, &name, client.config().patience).await?;
+    let mut topics = [found.context("no controller confirms the topic's partitions; see `shoal status`")?];
+    let last = topics[0].partitions.len() - 1;
+    topics[0].partitions.retain(|it| partition.is_none_or(|only| it.partition_index == only));
+    let chosen = topics[0].partitions.len();
+    ensure!(chosen > 0, "{name} has partitions 0 to {last}");
+    ensure!(chosen == 1 || !matches!(to, Position::At(_)), "each partition has its own offsets; name one with -p");
+    super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?;
+
+    let starts = client.offsets(&topics, Edge::Start).await.remove(&name).unwrap_or_default();
+    // Before the time is looked up, or a record that came between the two would be skipped.
+    let ends = client.offsets(&topics, Edge::End).await.remove(&name).unwrap_or_default();
+    ensure!(
+        starts.len() == chosen && (ends.len() == chosen || to == Position::Start),
+        "some partitions of {name} did not answer; see `shoal status`, and try again"
+    );
+    let timed = match to {
+        Position::Time(time) => offsets_at(client, &topics[0], time).await?,
+        _ => BTreeMap::new(),
+    };
+    let mut offsets = BTreeMap::new();
+    for (at, start) in starts {
+        let offset = match to {
+            Position::Start => start,
+            Position::BeforeEnd(back) => (ends[&at] - back).max(start),
+            Position::Time(_) => timed.get(&at).copied().unwrap_or(ends[&at]),
+            Position::At(offset) => {
+                let end = ends[&at];
+                ensure!((start..=end).contains(&offset), "{name}-{at} starts at {start} and ends at {end}");
+                offset
+            }
+        };
+        offsets.insert(at, offset);
+    }
+    client.commit_offsets(&group, &[(name.clone(), offsets)].into()).await?;
+    let place = match to {
+        Position::Start => "its start".into(),
+        Position::BeforeEnd(0) => "its end".into(),
+        Position::BeforeEnd(back) => format!("{back} before its end"),
+        Position::At(offset) => format!("offset {offset}"),
+        Position::Time(time) => format!("{time:.0}"),
+    };
+    let what = partition.map_or(name.clone(), |at| format!("{name}-{at}"));
+    Ok(format!("{group} will read {what} from {place}."))
+}

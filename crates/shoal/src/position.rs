@@ -1,0 +1,78 @@
+//! A place in a partition, as a person names it.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, civil};
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use shoal_base::Offset;
+use shoal_client::{Client, Edge};
+
+use crate::units;
+
+pub const CHOICES: &str =
+    "start, end, an offset, -N for the last N, a time such as 2027-01-08T05:00Z, or an age such as '2h ago'";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    Start,
+    At(Offset),
+    BeforeEnd(Offset),
+    /// The first record whose timestamp is not earlier.
+    Time(Timestamp),
+}
+
+impl FromStr for Position {
+    type Err = String;
+
+    fn from_str(typed: &str) -> Result<Self, String> {
+        let typed = typed.trim();
+        match (typed.to_ascii_lowercase().as_str(), typed.parse::<Offset>()) {
+            ("start" | "earliest", _) => Ok(Self::Start),
+            ("end" | "latest", _) => Ok(Self::BeforeEnd(0)),
+            (_, Ok(offset @ 0..)) => Ok(Self::At(offset)),
+            (_, Ok(back)) => Ok(Self::BeforeEnd(back.saturating_neg())),
+            (text, _) if text.ends_with("ago") => {
+                let age = units::duration(&typed[..typed.len() - "ago".len()])?;
+                Ok(Self::Time(Timestamp::now().checked_sub(age).unwrap_or(Timestamp::MIN)))
+            }
+            _ => time(typed).map(Self::Time).map_err(|_| format!("give {CHOICES}")),
+        }
+    }
+}
+
+/// One without a zone is local.
+fn time(typed: &str) -> Result<Timestamp, jiff::Error> {
+    typed.parse().or_else(|_| TimeZone::system().to_timestamp(typed.parse::<civil::DateTime>()?))
+}
+
+/// For each of the topic's partitions that has a record of that time or later, the offset of the first.
+pub async fn offsets_at(
+    client: &Client,
+    topic: &MetadataResponseTopic,
+    time: Timestamp,
+) -> Result<BTreeMap<i32, Offset>> {
+    let found = client.offsets(std::slice::from_ref(topic), Edge::Time(time.as_millisecond())).await;
+    let mut found = found.into_values().next().unwrap_or_default();
+    ensure!(found.len() == topic.partitions.len(), "some partitions did not answer; see `shoal status`, and try again");
+    found.retain(|_, offset| *offset >= 0);
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_may_be_typed_in_many_ways() {
+        let five = Position::Time(Timestamp::from_second(1_799_384_400).unwrap());
+        for typed in ["2027-01-08T05:00:00Z", " 2027-01-08t05:00z\r\n", "2027-01-08 06:00+01:00"] {
+            assert_eq!(typed.parse(), Ok(five), "{typed}");
+        }
+        let Ok(Position::Time(then)) = "2 Hours AGO".parse() else { panic!() };
+        assert_eq!(Timestamp::now().duration_since(then).as_hours(), 2);
+        assert!("yesterday".parse::<Position>().is_err() && "2027-02-30".parse::<Position>().is_err());
+    }
+}

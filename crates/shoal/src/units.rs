@@ -1,0 +1,55 @@
+//! Lengths of time and sizes as people write them. Brokers get plain numbers, as from any Kafka client.
+
+use bytesize::ByteSize;
+use jiff::{SignedDuration, Span, SpanRelativeTo};
+
+pub fn duration(typed: &str) -> Result<SignedDuration, String> {
+    let typed = typed.trim();
+    if typed.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("M could mean minutes or months; write min, or count in days".into());
+    }
+    let span = typed.to_ascii_lowercase().parse::<Span>();
+    let exact = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
+    exact.ok().filter(|it| !it.is_negative()).ok_or("give whole ms, s, min, h, d or w, as in 30d".into())
+}
+
+pub fn bytes(typed: &str) -> Result<u64, String> {
+    let size = typed.trim().parse::<ByteSize>().ok().filter(|size| i64::try_from(size.0).is_ok());
+    size.map(|size| size.0).ok_or("give bytes, or a size such as 10GB or 512MiB".into())
+}
+
+/// The value of a setting, in the unit that its name tells. What has no unit is left for the broker to judge.
+pub fn plain(name: &str, typed: &str) -> Result<String, String> {
+    let has_unit = typed.starts_with(|it: char| it.is_ascii_digit()) && typed.ends_with(char::is_alphabetic);
+    match name.split('.').find(|word| matches!(*word, "ms" | "bytes")).filter(|_| has_unit) {
+        Some("ms") => Ok(duration(typed)?.as_millis().to_string()),
+        Some(_) => Ok(bytes(typed)?.to_string()),
+        None => Ok(typed.to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_must_fit_the_setting_and_leave_no_doubt() {
+        for (name, typed, meant) in [
+            ("retention.ms", "30d", Some("2592000000")),
+            ("retention.ms", "30 Days", Some("2592000000")),
+            ("retention.ms", "1h30m", Some("5400000")),
+            ("retention.ms", "-1", Some("-1")),
+            ("retention.bytes", "10GB", Some("10000000000")),
+            ("rebuild.bytes.per.second", "1.5 mib", Some("1572864")),
+            ("cleanup.policy", "compact", Some("compact")),
+            ("retention.ms", "6M", None),
+            ("retention.ms", "6 months", None),
+            ("retention.ms", "10GB", None),
+            ("retention.bytes", "30d", None),
+            ("retention.bytes", "1,5GB", None),
+            ("retention.bytes", "99999999PB", None),
+        ] {
+            assert_eq!(plain(name, typed).ok().as_deref(), meant, "{name}={typed}");
+        }
+    }
+}
