@@ -32,7 +32,9 @@ impl<'a> Record<'a> {
     /// Their keys and values, in order.
     pub fn headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
         let mut rest = self.headers;
-        std::iter::from_fn(move || Some((varint::take_bytes(&mut rest).ok()??, varint::take_bytes(&mut rest).ok()?)))
+        std::iter::from_fn(move || {
+            Some((varint::take_bytes(&mut rest).ok()??, varint::take_bytes(&mut rest).ok()?))
+        })
     }
 
     /// Before any compression.

@@ -16,7 +16,9 @@ const SECRETS: [&str; 3] = ["SHOAL_CLUSTER_SECRET", "SHOAL_ADMIN_PASSWORD", "SHO
 /// # Safety
 /// No other thread may be running.
 pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()> {
-    let Some(path) = named_in(arguments.iter().cloned()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into)) else {
+    let Some(path) =
+        named_in(arguments.iter().cloned()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into))
+    else {
         return Ok(());
     };
     let text = fs::read_to_string(&path).with_context(|| match path.to_string_lossy() {

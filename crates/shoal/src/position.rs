@@ -56,7 +56,10 @@ pub async fn offsets_at(
 ) -> Result<BTreeMap<i32, Offset>> {
     let found = client.offsets(std::slice::from_ref(topic), Edge::Time(time.as_millisecond())).await;
     let mut found = found.into_values().next().unwrap_or_default();
-    ensure!(found.len() == topic.partitions.len(), "some partitions did not answer; see `shoal status`, and try again");
+    ensure!(
+        found.len() == topic.partitions.len(),
+        "some partitions did not answer; see `shoal status`, and try again"
+    );
     found.retain(|_, offset| *offset >= 0);
     Ok(found)
 }

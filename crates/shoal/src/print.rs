@@ -55,7 +55,8 @@ impl RecordFormat {
 pub fn record_as_json(partition: Option<i32>, record: Record<'_>) -> Value {
     let place = json!({"partition": partition, "offset": record.offset, "unix_ms": record.timestamp});
     let mut object = with_key_and_value(place, record.key, record.value);
-    let headers = Vec::from_iter(record.headers().map(|(key, value)| with_key_and_value(json!({}), Some(key), value)));
+    let headers =
+        Vec::from_iter(record.headers().map(|(key, value)| with_key_and_value(json!({}), Some(key), value)));
     if !headers.is_empty() {
         object["headers"] = headers.into();
     }

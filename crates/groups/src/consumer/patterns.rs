@@ -173,7 +173,8 @@ mod tests {
 
     #[test]
     fn sixty_patterns_that_a_client_has_joined_are_one() {
-        let patterns = Vec::from_iter((0..60).map(|number| format!(r"(^freight\.region{number}\.invoices-.*)")));
+        let patterns =
+            Vec::from_iter((0..60).map(|number| format!(r"(^freight\.region{number}\.invoices-.*)")));
         let names = (50..70).map(|number| format!("freight.region{number}.invoices-eu"));
         assert_eq!(try_on(&image_with(names), &patterns.join("|")), (1, 10));
     }

@@ -68,7 +68,9 @@ struct Part {
 
 type Parts = BTreeMap<i32, Part>;
 
-pub fn run(Args { topic: name, from, key, follow, count, partition, format, connect, .. }: Args) -> Result<()> {
+pub fn run(
+    Args { topic: name, from, key, follow, count, partition, format, connect, .. }: Args,
+) -> Result<()> {
     connect.run(async |client| {
         let confirmed = find_whole_topic(&client, &name, TIME_TO_SETTLE).await?;
         let needs_list = confirmed.is_none() && partition.is_none();

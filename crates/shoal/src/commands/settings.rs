@@ -42,12 +42,7 @@ pub struct Changes(Vec<(String, Option<String>)>);
 
 impl Changes {
     pub fn setting(settings: Vec<(String, String)>) -> Self {
-        Self(
-            settings
-                .into_iter()
-                .map(|(name, value)| (name, Some(value)))
-                .collect(),
-        )
+        Self(settings.into_iter().map(|(name, value)| (name, Some(value))).collect())
     }
 
     pub fn unsetting(names: Vec<String>) -> Self {

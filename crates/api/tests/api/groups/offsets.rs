@@ -132,12 +132,20 @@ fn a_member_that_repeats_its_join_at_once_is_not_refused_at_once() {
     cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
     move_coordinator(&mut cluster, 1);
     let member = cluster.connect(1);
-    let join = Beat::default().with_group_id(group()).with_member_id("m".into()).with_rebalance_timeout_ms(1000);
-    cluster.send(member, 1, &join.with_subscribed_topic_names(Some(vec![])).with_topic_partitions(Some(vec![])));
+    let join =
+        Beat::default().with_group_id(group()).with_member_id("m".into()).with_rebalance_timeout_ms(1000);
+    cluster.send(
+        member,
+        1,
+        &join.with_subscribed_topic_names(Some(vec![])).with_topic_partitions(Some(vec![])),
+    );
     cluster.wait(90);
     assert!(cluster.receive::<Beat>(member, 1).is_none());
     cluster.wait(20);
-    assert_eq!(cluster.receive::<Beat>(member, 1).unwrap().error_code, ErrorCode::CoordinatorLoadInProgress.code());
+    assert_eq!(
+        cluster.receive::<Beat>(member, 1).unwrap().error_code,
+        ErrorCode::CoordinatorLoadInProgress.code()
+    );
 }
 
 #[test]

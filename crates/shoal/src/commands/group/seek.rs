@@ -27,7 +27,10 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
     topics[0].partitions.retain(|it| partition.is_none_or(|only| it.partition_index == only));
     let chosen = topics[0].partitions.len();
     ensure!(chosen > 0, "{name} has partitions 0 to {last}");
-    ensure!(chosen == 1 || !matches!(to, Position::At(_)), "each partition has its own offsets; name one with -p");
+    ensure!(
+        chosen == 1 || !matches!(to, Position::At(_)),
+        "each partition has its own offsets; name one with -p"
+    );
     super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?;
 
     let starts = client.offsets(&topics, Edge::Start).await.remove(&name).unwrap_or_default();

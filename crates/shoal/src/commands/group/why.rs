@@ -51,7 +51,8 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
         positions.iter().all(|it| it.lag.is_some()),
         "some partitions that {name} reads tell no end, which may be why; see `shoal group describe` and `shoal status`"
     );
-    let (mut still, began) = (Vec::from_iter(positions.into_iter().filter(|it| it.lag > Some(0))), Instant::now());
+    let (mut still, began) =
+        (Vec::from_iter(positions.into_iter().filter(|it| it.lag > Some(0))), Instant::now());
     while !members.is_empty() && !still.is_empty() && began.elapsed() < WATCH {
         sleep(LOOK_EVERY).await;
         let now = look().await?;
@@ -75,14 +76,24 @@ async fn examine(client: &Client, group: &str, position: Position) -> Result<Stu
     let Position { topic, partition, committed, .. } = &position;
     let starts = client.offsets(&[find_topic(client, topic).await?], Edge::Start).await;
     let start = starts.get(topic).and_then(|it| it.get(partition));
-    let from = *start.with_context(|| format!("{topic}-{partition} cannot be read; see `shoal status`"))?.max(committed);
+    let from = *start
+        .with_context(|| format!("{topic}-{partition} cannot be read; see `shoal status`"))?
+        .max(committed);
     let found = first_record(client, &position, from).await?;
-    let retention = retention(&client.settings(Scope::Topic(topic)).await?, found.as_ref().map(|it| it.unix_ms));
+    let retention =
+        retention(&client.settings(Scope::Topic(topic)).await?, found.as_ref().map(|it| it.unix_ms));
     let skip = found.as_ref().map(|Found { offset, .. }| {
         let dashes = if group.starts_with('-') || topic.starts_with('-') { "-- " } else { "" };
-        shlex::try_quote(group).map(|group| format!("shoal group seek -p {partition} {dashes}{group} {topic} {}", offset + 1))
+        shlex::try_quote(group)
+            .map(|group| format!("shoal group seek -p {partition} {dashes}{group} {topic} {}", offset + 1))
     });
-    Ok(Stuck { missed: from - committed, retention, skip: skip.transpose()?, record: found.map(|it| it.json), position })
+    Ok(Stuck {
+        missed: from - committed,
+        retention,
+        skip: skip.transpose()?,
+        record: found.map(|it| it.json),
+        position,
+    })
 }
 
 struct Found {
@@ -93,16 +104,19 @@ struct Found {
 
 async fn first_record(client: &Client, position: &Position, mut from: Offset) -> Result<Option<Found>> {
     let (topic, began) = (client.topic(&position.topic).await?, Instant::now());
-    let unreadable = || format!("{}-{} cannot be read; see `shoal status`", position.topic, position.partition);
+    let unreadable =
+        || format!("{}-{} cannot be read; see `shoal status`", position.topic, position.partition);
     let leader = Target::Broker(topic.leader(position.partition).with_context(unreadable)?);
     while Some(from) < position.end {
         ensure!(began.elapsed() < client.config().patience, unreadable());
         let partition = FetchPartition::default().with_partition(position.partition).with_fetch_offset(from);
         let wanted = FetchTopic::default().with_topic(topic.name.clone()).with_topic_id(topic.id);
         let wanted = wanted.with_partitions(vec![partition.with_partition_max_bytes(1)]);
-        let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(500).with_topics(vec![wanted]);
+        let request =
+            FetchRequest::default().with_min_bytes(1).with_max_wait_ms(500).with_topics(vec![wanted]);
         let fetched = client.call(leader, &request, |response| {
-            let answer = response.responses.into_iter().flat_map(|it| it.partitions).next().unwrap_or_default();
+            let answer =
+                response.responses.into_iter().flat_map(|it| it.partitions).next().unwrap_or_default();
             check(answer.error_code, None).map(|()| answer.records.unwrap_or_default())
         });
         let mut bytes = fetched.await.with_context(unreadable)?;
@@ -124,7 +138,9 @@ async fn first_record(client: &Client, position: &Position, mut from: Offset) ->
 /// A record ages from its arrival, which clients are not told. Its timestamp is the best guess at that.
 fn retention(settings: &[Setting], unix_ms: Option<i64>) -> String {
     let value = |name| settings.iter().find(|it| it.name == name).map_or("", |it| &it.value);
-    let limit = |name| value(name).parse::<i64>().ok().filter(|&it| it >= 0 && value("cleanup.policy").contains("delete"));
+    let limit = |name| {
+        value(name).parse::<i64>().ok().filter(|&it| it >= 0 && value("cleanup.policy").contains("delete"))
+    };
     let by_age = limit("retention.ms").map(|ms| {
         let written = unix_ms.filter(|&it| it >= 0).and_then(|it| Timestamp::from_millisecond(it).ok());
         match written.and_then(|it| it.checked_add(SignedDuration::from_millis(ms)).ok()) {
@@ -133,7 +149,8 @@ fn retention(settings: &[Setting], unix_ms: Option<i64>) -> String {
         }
     });
     let by_size = limit("retention.bytes").map(|bytes| format!("once {bytes} bytes follow it"));
-    let by_key = value("cleanup.policy").contains("compact").then(|| "once its key is written again".to_owned());
+    let by_key =
+        value("cleanup.policy").contains("compact").then(|| "once its key is written again".to_owned());
     match Vec::from_iter([by_age, by_size, by_key].into_iter().flatten()) {
         ways if ways.is_empty() => "It is kept for ever.".into(),
         ways => format!("It may be deleted {}.", ways.join(", or ")),
@@ -151,7 +168,10 @@ pub fn explain(Diagnosis { group, members, lag, stuck_partitions, stuck }: &Diag
     }];
     for Stuck { position, missed, record, retention, skip } in stuck {
         let Position { topic, partition, committed, lag, .. } = position;
-        lines.push(format!("\n{topic}-{partition} stands at offset {committed}, with a lag of {}.", super::records(*lag)));
+        lines.push(format!(
+            "\n{topic}-{partition} stands at offset {committed}, with a lag of {}.",
+            super::records(*lag)
+        ));
         lines.extend((*missed > 0).then(|| format!("  The first {missed} of those have been deleted.")));
         let (Some(record), Some(skip)) = (record, skip) else { continue };
         // JSON leaves some control characters as they are.
@@ -162,7 +182,10 @@ pub fn explain(Diagnosis { group, members, lag, stuck_partitions, stuck }: &Diag
         lines.push(format!("  To skip it{first}: {skip}"));
     }
     if !stuck.is_empty() {
-        lines.push("\nConsumers read ahead of their commits, so the record that stops one may be a later one.".into());
+        lines.push(
+            "\nConsumers read ahead of their commits, so the record that stops one may be a later one."
+                .into(),
+        );
     }
     lines.join("\n")
 }
