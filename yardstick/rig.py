@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import socket
+import ssl
 import struct
 import subprocess
 import tempfile
@@ -33,6 +34,11 @@ def request(key, version, body):
     return struct.pack(">i", len(frame)) + frame
 
 
+def cpu_seconds(process):
+    stat = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def p99(seconds):
     """Of several seconds of a report together, in milliseconds."""
     buckets = sorted(bucket for second in seconds for bucket in second["histogram"])
@@ -47,12 +53,23 @@ def p99(seconds):
 class Rig:
     """With `sharded`, a machine runs one broker on each of its cores instead of one on all of them."""
 
-    def __init__(self, system, shoal, cores, data=None, sharded=False):
+    def __init__(self, system, shoal, cores, data=None, sharded=False, tls=False):
         self.system, self.shoal, self.folder = system, shoal, Path(tempfile.mkdtemp(dir=data))
         self.all_cores, self.shards = sorted(os.sched_getaffinity(0)), cores if sharded else 1
         self.hosts = [f"127.77.0.{node + 1}" for node in range(MACHINES * self.shards)]
         self.brokers, self.loads = [], []
         self.divide(cores)
+        self.authority = self.folder / "ca.crt" if tls else None
+
+    def certify(self):
+        """Makes an authority and a certificate for all the brokers, and returns their flags."""
+        new = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes"]
+        names = ",".join(f"IP:{host}" for host in self.hosts)
+        for words in ["-keyout ca.key -out ca.crt -subj /CN=authority",
+                      "-keyout broker.key -out broker.crt -subj /CN=broker -CA ca.crt -CAkey ca.key"
+                      f" -addext subjectAltName={names} -addext basicConstraints=CA:false"]:
+            subprocess.run(new + words.split(), cwd=self.folder, check=True, capture_output=True)
+        return ["--tls-cert", self.folder / "broker.crt", "--tls-key", self.folder / "broker.key"]
 
     def divide(self, cores):
         """Gives each machine this many cores, at once if it is running."""
@@ -62,9 +79,10 @@ class Rig:
             subprocess.run(["taskset", "-apc", ",".join(map(str, own)), str(broker.pid)], stdout=subprocess.DEVNULL)
 
     def __enter__(self):
+        flags = self.certify() if self.authority else []
         for node, host in enumerate(self.hosts):
             folder = self.folder / str(node)
-            command = systems.broker(self.system, node, f"rack{node % MACHINES}", host, self.hosts[:MACHINES], folder)
+            command = systems.broker(self.system, node, f"rack{node % MACHINES}", host, self.hosts[:MACHINES], folder) + flags
             with open(folder.with_suffix(".log"), "w") as log:
                 self.brokers.append(subprocess.Popen(pinned(self.cores[node], command), stdout=log, stderr=log))
         try:
@@ -89,7 +107,12 @@ class Rig:
         shutil.rmtree(self.folder)
 
     def connect(self, host):
-        return socket.create_connection((host, systems.CLIENT_PORT), timeout=10)
+        connection = socket.create_connection((host, systems.CLIENT_PORT), timeout=10)
+        if self.authority:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.load_verify_locations(self.authority)
+            return context.wrap_socket(connection, server_hostname=host)
+        return connection
 
     def metadata(self, host):
         """The number of brokers, and each partition's leader and its epoch."""
@@ -111,6 +134,7 @@ class Rig:
 
     def client(self, *words):
         command = [self.shoal, *words, "--bootstrap", f"{self.hosts[0]}:{systems.CLIENT_PORT}"]
+        command += ["--tls-ca", self.authority] if self.authority else []
         self.loads.append(subprocess.Popen(pinned(self.load_cores, command), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True))
         return self.loads[-1]
 
@@ -147,13 +171,11 @@ class Rig:
 
     def usage(self, load):
         """The time, the CPU seconds of the brokers and of the load, and the bytes that this machine has written."""
-
-        def cpu(process):
-            stat = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-            return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
-
         written_kb = int(Path("/proc/vmstat").read_text().split("pgpgout ")[1].split()[0])
-        return time.monotonic(), sum(map(cpu, self.brokers)), cpu(load), written_kb * 1024
+        return time.monotonic(), self.broker_cpu(), cpu_seconds(load), written_kb * 1024
+
+    def broker_cpu(self):
+        return sum(map(cpu_seconds, self.brokers))
 
     def memory_mb(self):
         """Of the largest broker, page cache aside."""

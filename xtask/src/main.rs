@@ -31,7 +31,7 @@ name a task:
                                (with `--share K/N` first, N runs divide the bugs among them)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
-  cargo xtask capacity SYSTEM  find the highest rate that three brokers hold (see docs/capacity.md)
+  cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)
@@ -41,6 +41,7 @@ name a task:
 const SEEDS: &str = "0..2000";
 /// The first whole version, as in `yardstick/series.py`.
 const BASELINE: &str = "6c9468c";
+const LAST_RELEASE: &str = "cfeff3c";
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
@@ -65,7 +66,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
-        Some((task, rest)) if task == "capacity" => measure("yardstick/capacity", rest),
+        Some((task, rest)) if task == "capacity" => capacity(rest),
         Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
         Some((task, rest)) if task == "endure" => endure(rest),
@@ -102,17 +103,28 @@ fn endure(arguments: &[String]) -> Result<ExitCode> {
 fn compare(arguments: &[String]) -> Result<ExitCode> {
     let given = |word: &str| arguments.iter().any(|argument| argument == word);
     if given("run") && !given("--baseline") {
-        build_baseline()?;
+        build_commit(BASELINE, "target/baseline")?;
     }
     measure("yardstick/compare", arguments)
 }
 
+/// Unless systems are named, it compares the last release with the working tree.
+fn capacity(arguments: &[String]) -> Result<ExitCode> {
+    if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
+        return measure("yardstick/capacity", arguments);
+    }
+    let folder = format!("target/{LAST_RELEASE}");
+    build_commit(LAST_RELEASE, &folder)?;
+    let systems = [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
+    measure("yardstick/capacity", &[&systems, arguments].concat())
+}
+
 /// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.
-fn build_baseline() -> Result<()> {
-    let folder = root().join("target/baseline");
+fn build_commit(commit: &str, folder: &str) -> Result<()> {
+    let folder = root().join(folder);
     let archive = folder.join("sources.tar");
     fs::create_dir_all(&folder)?;
-    run(Command::new("git").args(["archive", BASELINE, "--output"]).arg(&archive).current_dir(root()))?;
+    run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive).current_dir(root()))?;
     run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
     run(cargo("build --release --locked --package shoal --target-dir target").current_dir(&folder))
 }
