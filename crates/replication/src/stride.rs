@@ -27,7 +27,7 @@ pub struct Stride {
 impl Stride {
     /// `pace` is the time between turns, which is zero unless work gathers.
     pub fn next(&mut self, now: Moment, pace: Duration, sync_ended: bool) -> Step {
-        let is_behind = now - self.taken_at >= 2 * pace;
+        let is_behind = now - self.taken_at >= 2 * pace || shoal_base::switch!("X_PAIRS", 0) == 0;
         let step = match self.step {
             _ if is_behind => Step::Both,
             Step::Sync => Step::Send,

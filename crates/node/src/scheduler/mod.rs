@@ -117,6 +117,8 @@ pub struct Scheduler<S> {
     room: Room,
     room_is_next: bool,
     turn_left: Duration,
+    /// What the last turn's replies took.
+    replying: Duration,
     /// Pays for the long visits of all tenants.
     long_visits: TokenBucket<800>,
     /// The latest [pass](tenants::Usage::pass_at) that has been given out.
@@ -147,6 +149,7 @@ impl<S: Socket> Scheduler<S> {
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
             turn_left: Duration::ZERO,
+            replying: Duration::ZERO,
             long_visits: TokenBucket::default(),
             last_pass: Moment::START,
             rest_until: Moment::START,
@@ -230,7 +233,8 @@ impl<S: Socket> Scheduler<S> {
 
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
-        self.turn_left = if now < self.rest_until { Duration::ZERO } else { visit::TURN.get() };
+        let for_visits = visit::time_for_visits(std::mem::take(&mut self.replying));
+        self.turn_left = if now < self.rest_until { Duration::ZERO } else { for_visits };
         for id in std::mem::take(&mut self.lingering) {
             if let Some(&slot) = self.slots.get(&id).filter(|&&slot| self.connections[slot].lingers) {
                 self.abandon(slot);
@@ -340,7 +344,7 @@ impl<S: Socket> Scheduler<S> {
 
     fn priority(&self, now: Moment, slot: usize) -> Priority {
         let Connection { allowance, last_cost, .. } = &self.connections[slot];
-        if self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
+        if shoal_base::switch!("X_LIGHT", 1) == 1 && self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
     }
 
     fn key(&self, slot: usize) -> Key {

@@ -23,6 +23,8 @@ use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Tim
 /// What all clients together get of a turn. The visit that is under way is finished.
 pub const TURN: Threshold<Duration> =
     threshold!("node: the clients' part of a turn", Duration::from_millis(2), Duration::from_micros(5));
+/// However long replies take, visits get one part in so many of [`TURN`].
+const LEAST_FOR_VISITS: u32 = 8;
 /// What one visit takes in, so that one read and one write serve all the small requests that a producer has in flight.
 const VISIT_BYTES: usize = 16 * SMALL_REQUEST;
 /// Added to each visit for what it causes later and is not measured, which is mostly a write on its socket.
@@ -48,7 +50,24 @@ const NOTICED_VISIT: Duration = Duration::from_millis(4);
 /// While others wait, they get this many times what all strangers together get.
 const OTHERS_TO_STRANGERS: u64 = 4;
 
+fn turn() -> Duration { Duration::from_micros(shoal_base::switch!("X_TURN", 2000)) }
+
+pub fn time_for_visits(replying: Duration) -> Duration {
+    if shoal_base::switch!("X_SHARED", 1) == 0 { return turn() }
+    turn().saturating_sub(replying).max(turn() / LEAST_FOR_VISITS)
+}
+
 impl<S: Socket> Scheduler<S> {
+    /// For how long the driver may write replies in one turn. The rest wait for the next.
+    pub fn time_for_replies(&self) -> Duration {
+        Duration::from_micros(shoal_base::switch!("X_REPLY", turn().as_micros() as u64))
+    }
+
+    /// The next turn's visits get that much less.
+    pub fn charge_for_replies(&mut self, took: Duration) {
+        self.replying = took;
+    }
+
     /// Visits connections until nobody waits, or the turn's time is spent. It may be called again in the same turn.
     pub fn serve(&mut self, now: Moment, driver: &mut impl Driver<S>) {
         while let Some(id) = self.closing.pop() {
@@ -207,7 +226,7 @@ impl<S: Socket> Scheduler<S> {
         let (usage, queue) = (&mut self.tenants[key.tenant], &mut self.queues[Resource::Thread]);
         usage.time += here;
         let cost = (here + elsewhere).as_micros() as u64;
-        queue.charge_connection(key, cost);
+        queue.charge_connection(key, cost.min(shoal_base::switch!("X_MOST", u64::MAX)));
         if usage.tenant == Tenant::Strangers {
             let others = queue.waiting_tenants().saturating_sub(1).max(1) as u64;
             queue.charge_tenant(key.tenant, (cost * OTHERS_TO_STRANGERS).div_ceil(others));

@@ -1,5 +1,6 @@
 //! All the clients' sockets. The [`Scheduler`] says whose turn it is, and this does the reading and writing.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -59,7 +60,8 @@ pub struct Clients {
     pub scheduler: Scheduler<Client>,
     limits: Limits,
     last_id: u64,
-    unflushed: Vec<ConnectionId>,
+    /// Those that have something to write, longest waiting first.
+    unflushed: VecDeque<ConnectionId>,
     parting: Parting,
     stopwatch: Stopwatch,
     crowding: Complaint,
@@ -201,10 +203,20 @@ impl Clients {
         });
     }
 
+    /// Writes to as many clients as a turn has time for.
     pub fn flush(&mut self, now: Moment) {
-        for id in self.unflushed.drain(..) {
+        let (began, mut took) = (clock::moment(), Duration::ZERO);
+        while took < self.scheduler.time_for_replies()
+            && let Some(id) = self.unflushed.pop_front()
+        {
             self.scheduler.update(now, id, |client| client.flush(now));
+            took = clock::moment() - began;
         }
+        self.scheduler.charge_for_replies(took);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.unflushed.is_empty() { self.scheduler.deadline() } else { Some(Moment::START) }
     }
 
     pub fn close(&mut self, now: Moment, id: ConnectionId) {

@@ -129,7 +129,7 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let unread = earliest([self.links.deadline(), self.clients.scheduler.deadline()]);
+            let unread = earliest([self.links.deadline(), self.clients.deadline()]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
