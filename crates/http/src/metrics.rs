@@ -116,7 +116,7 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
 
 #[rustfmt::skip]
 fn modes(page: &mut Page, modes: &Modes) {
-    page.counter("shoal_paired_turns_total", "Turns that only synced or only sent, as work was gathered.", modes.paired_turns);
+    page.counter("shoal_gathering_turns_total", "Turns after which work could gather, so that it shares syncs and packets.", modes.gathering_turns);
     page.counter("shoal_stretched_gatherings_total", "Tenths of a second in which writes queued, so work could gather longer.", modes.stretched_gatherings);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);

@@ -157,7 +157,6 @@ impl DataPlane {
                 let of_old_logs = replicas.review_leftovers(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {
-                    paired_turns: replicas.paired_turns(),
                     bytes_written_once: replicas.store().bytes_written_once(),
                     cold_reads: replicas.store().cold_reads(),
                     ..self.modes
@@ -184,7 +183,10 @@ impl DataPlane {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
-        self.replicas.poll(now, self.pace(now.at), &mut self.from_replicas);
+        self.replicas.poll(now, &mut self.from_replicas);
+        let gathers = !self.pace(now.at).is_zero();
+        mark!("node: a turn lets work gather for the next", if gathers);
+        self.modes.gathering_turns += u64::from(gathers);
         // Once the disk is overwhelmed, writes are read again in order to be refused.
         let health = self.replicas.disk_health(now);
         self.congested = health.congested && !health.overwhelmed;

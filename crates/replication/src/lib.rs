@@ -37,7 +37,6 @@ mod safekeeping;
 mod serve;
 mod skips;
 mod sounding;
-mod stride;
 mod usage;
 mod verification;
 

@@ -1,7 +1,6 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, earliest, mark};
@@ -21,7 +20,6 @@ use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
-use crate::stride::{Step, Stride};
 use crate::usage::UsageReporter;
 use crate::verification::Verifications;
 
@@ -51,9 +49,6 @@ pub struct Replicas {
     pub(crate) frames_reported: Asked,
     review_at: Option<Moment>,
     comparison: Comparison,
-    stride: Stride,
-    /// Since the last poll.
-    sync_ended: bool,
     must_exit: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
@@ -108,8 +103,6 @@ impl Replicas {
             frames_reported: Asked::default(),
             review_at: None,
             comparison: Comparison::default(),
-            stride: Stride::default(),
-            sync_ended: false,
             must_exit: false,
             credits: Vec::new(),
             jobs: Vec::new(),
@@ -135,9 +128,7 @@ impl Replicas {
 
     pub fn handle_disk(&mut self, now: Now, done: Done) {
         self.set_time(now);
-        let synced = self.cx.store.synced();
         self.cx.store.handle_done(now, done);
-        self.sync_ended |= self.cx.store.synced() > synced;
     }
 
     pub fn disk_health(&self, now: Now) -> Health {
@@ -146,10 +137,6 @@ impl Replicas {
 
     pub fn producer_usage(&self) -> ProducerUsage {
         self.cx.store.producer_usage()
-    }
-
-    pub fn paired_turns(&self) -> u64 {
-        self.stride.paired_turns
     }
 
     pub fn store(&self) -> &Store {
@@ -187,8 +174,7 @@ impl Replicas {
         }
     }
 
-    /// `pace` is how long the driver lets inputs gather between polls.
-    pub fn poll(&mut self, now: Now, pace: Duration, outputs: &mut Vec<Output>) {
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.settle(now);
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(outputs);
@@ -196,20 +182,12 @@ impl Replicas {
         self.feed_laggards();
         self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
-        let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
-        mark!("replication: a turn only syncs", if step == Step::Sync);
-        mark!("replication: a turn only sends", if step == Step::Send);
-        match step {
-            Step::Send => self.cx.store.poll_without_journal(now, &mut self.jobs),
-            Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),
-        }
+        self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        if step != Step::Sync {
-            self.cx.links.flush(outputs);
-        }
+        self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
@@ -221,7 +199,6 @@ impl Replicas {
             unread_notices,
             self.review_at,
             self.comparison.deadline(),
-            self.stride.deadline(),
             self.cx.store.deadline(),
         ])
     }

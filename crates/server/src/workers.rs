@@ -78,12 +78,6 @@ impl Workers {
 
 impl Shared {
     fn work(&self) {
-        let slice = shoal_base::switch!("X_SLICE", 0);
-        if slice > 0 && self.name == "journal" {
-            let attr: [u64; 6] = [48, 0, 0, slice * 1000, 0, 0];
-            // SAFETY: the kernel reads 48 bytes.
-            unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attr.as_ptr(), 0) };
-        }
         while let Some(work) = self.next() {
             work();
         }

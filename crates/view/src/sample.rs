@@ -124,7 +124,7 @@ pub struct Shedding {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Modes {
     /// Turns of the data thread that either synced or sent, because work was being gathered.
-    pub paired_turns: u64,
+    pub gathering_turns: u64,
     /// Tenths of a second in which work could gather for longer than usual, because writes were queueing.
     pub stretched_gatherings: u64,
     /// Turns after which no produce request was read, because the disk was too far behind.

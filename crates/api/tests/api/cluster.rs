@@ -190,7 +190,7 @@ impl Cluster {
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
         replicas.settle(now);
         api.poll(now, replicas, &mut answers);
-        replicas.poll(now, std::time::Duration::ZERO, &mut work);
+        replicas.poll(now, &mut work);
         let busy = !answers.is_empty() || !work.is_empty();
         for answer in answers {
             match answer {

@@ -20,6 +20,8 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 const LARGEST_STEP_OF_A_LOGIN: usize = 4096;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
+/// Microseconds of its visits that a connection may pay for in later rounds.
+const MOST_UNPAID: u64 = 2000;
 
 /// What there can be too little of. Each has a fair queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,9 @@ pub struct Connection<S> {
     pub allowance: Allowance,
     /// The cost of its last request, which is the best guess for the next.
     pub last_cost: usize,
+    /// Its next visit comes ahead of those to its tenant's other connections.
+    pub overtakes: bool,
+    unpaid: u64,
     /// The client has hung up on the request that went in alone, which has until the next turn to be answered.
     pub lingers: bool,
     /// Nobody is left to hear the answers.
@@ -102,6 +107,8 @@ impl<S: Socket> Connection<S> {
             next: None,
             allowance: Allowance::new(now),
             last_cost: super::SMALL_REQUEST,
+            overtakes: false,
+            unpaid: 0,
             lingers: false,
             is_abandoned: false,
             probed_at: None,
@@ -191,6 +198,14 @@ impl<S: Socket> Connection<S> {
         let (cost, since) = self.producing.pop_front().expect("there is one reply to each request");
         self.producing_bytes -= cost;
         Some((cost, since))
+    }
+
+    /// What to charge it now, after a visit of this cost. A visit is often dear through no fault of its client: an
+    /// interrupt falls into it, or another thread's turn on the core. Charged at once, each quantum of that is a round to wait.
+    pub fn take_due(&mut self, cost: u64) -> u64 {
+        let owed = self.unpaid + cost;
+        self.unpaid = owed.saturating_sub(Resource::QUANTA[Resource::Thread as usize]).min(MOST_UNPAID);
+        owed - self.unpaid
     }
 
     pub fn producing_bytes(&self) -> usize {

@@ -35,6 +35,31 @@ impl Allowance {
     }
 }
 
+/// Keeps the visits that go first to an eighth of their tenant's time. Among thousands of producers that are alike, many
+/// look light by chance, and the rest would wait for round after round of those.
+#[derive(Default)]
+pub struct Overtaking {
+    /// In microseconds of ordinary visits, which pay it off.
+    debt: u64,
+}
+
+impl Overtaking {
+    const OTHERS_TO_LIGHT: u64 = 7;
+    /// Lets a burst of a few hundred through.
+    const MOST_DEBT: u64 = Self::OTHERS_TO_LIGHT * 5000;
+
+    pub fn note_visit(&mut self, cost: u64, went_first: bool) {
+        self.debt = match went_first {
+            true => (self.debt + Self::OTHERS_TO_LIGHT * cost).min(2 * Self::MOST_DEBT),
+            false => self.debt.saturating_sub(cost),
+        };
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.debt > Self::MOST_DEBT
+    }
+}
+
 #[derive(Default)]
 pub struct LightRate {
     half_the_mean: f64,

@@ -233,7 +233,7 @@ impl<S: Socket> Scheduler<S> {
 
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
-        let for_visits = visit::time_for_visits(std::mem::take(&mut self.replying));
+        let for_visits = self.time_for_visits();
         self.turn_left = if now < self.rest_until { Duration::ZERO } else { for_visits };
         for id in std::mem::take(&mut self.lingering) {
             if let Some(&slot) = self.slots.get(&id).filter(|&&slot| self.connections[slot].lingers) {
@@ -312,7 +312,14 @@ impl<S: Socket> Scheduler<S> {
         let connection = &self.connections[slot];
         match connection.state {
             State::Idle if connection.wants_visit() => {
-                self.enqueue(now, slot, Resource::Thread, self.priority(now, slot));
+                let priority = match self.priority(now, slot) {
+                    Priority::Urgent if self.tenants[connection.tenant].overtaking.is_spent() => {
+                        Priority::UrgentTenant
+                    }
+                    priority => priority,
+                };
+                self.connections[slot].overtakes = priority == Priority::Urgent;
+                self.enqueue(now, slot, Resource::Thread, priority);
             }
             // It has waited once for this visit already.
             State::Lent if !connection.socket.is_lent() => {
@@ -344,7 +351,7 @@ impl<S: Socket> Scheduler<S> {
 
     fn priority(&self, now: Moment, slot: usize) -> Priority {
         let Connection { allowance, last_cost, .. } = &self.connections[slot];
-        if shoal_base::switch!("X_LIGHT", 1) == 1 && self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
+        if self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
     }
 
     fn key(&self, slot: usize) -> Key {

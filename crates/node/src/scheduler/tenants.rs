@@ -12,6 +12,8 @@ use shoal_base::{Moment, Network, TokenBucket};
 use shoal_view::Busiest;
 use slab::Slab;
 
+use super::light::Overtaking;
+
 /// Whoever is behind a connection.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tenant {
@@ -50,6 +52,7 @@ pub struct Usage {
     pub connections: BTreeSet<ConnectionId>,
     /// Its time on the data thread since the last review.
     pub time: Duration,
+    pub overtaking: Overtaking,
     /// Pays for its visits that took long.
     pub long_visits: TokenBucket<800>,
     /// When its last throttling for those ends, or ended.
@@ -85,6 +88,7 @@ impl Tenants {
                 tenant: tenant.clone(),
                 connections: BTreeSet::new(),
                 time: Duration::ZERO,
+                overtaking: Overtaking::default(),
                 long_visits: TokenBucket::default(),
                 throttled_until: Moment::START,
                 pass_at: None,

@@ -4,6 +4,8 @@
 //! every client, a broker that is short of CPU would make the write wait five times for all the others. With short
 //! turns it waits once, in the queue. Meanwhile its client's next requests join it, and share its read and its reply.
 //!
+//! Replies come first, and visits get the time that is left. So there is one queue, and not a second for the replies.
+//!
 //! The time is measured rather than predicted, so it covers whatever a parser or a handler does, including what nobody
 //! thought of.
 
@@ -20,9 +22,9 @@ use super::fair_queue::{Key, Priority};
 use super::tenants::TenantId;
 use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Timer};
 
-/// What all clients together get of a turn. The visit that is under way is finished.
+/// What all clients together get of a turn, for their replies and their visits. The one that is under way is finished.
 pub const TURN: Threshold<Duration> =
-    threshold!("node: the clients' part of a turn", Duration::from_millis(2), Duration::from_micros(5));
+    threshold!("node: the clients' part of a turn", Duration::from_millis(1), Duration::from_micros(5));
 /// However long replies take, visits get one part in so many of [`TURN`].
 const LEAST_FOR_VISITS: u32 = 8;
 /// What one visit takes in, so that one read and one write serve all the small requests that a producer has in flight.
@@ -50,22 +52,19 @@ const NOTICED_VISIT: Duration = Duration::from_millis(4);
 /// While others wait, they get this many times what all strangers together get.
 const OTHERS_TO_STRANGERS: u64 = 4;
 
-fn turn() -> Duration { Duration::from_micros(shoal_base::switch!("X_TURN", 2000)) }
-
-pub fn time_for_visits(replying: Duration) -> Duration {
-    if shoal_base::switch!("X_SHARED", 1) == 0 { return turn() }
-    turn().saturating_sub(replying).max(turn() / LEAST_FOR_VISITS)
-}
-
 impl<S: Socket> Scheduler<S> {
     /// For how long the driver may write replies in one turn. The rest wait for the next.
     pub fn time_for_replies(&self) -> Duration {
-        Duration::from_micros(shoal_base::switch!("X_REPLY", turn().as_micros() as u64))
+        TURN.get()
     }
 
     /// The next turn's visits get that much less.
     pub fn charge_for_replies(&mut self, took: Duration) {
         self.replying = took;
+    }
+
+    pub(super) fn time_for_visits(&mut self) -> Duration {
+        TURN.get().saturating_sub(mem::take(&mut self.replying)).max(TURN.get() / LEAST_FOR_VISITS)
     }
 
     /// Visits connections until nobody waits, or the turn's time is spent. It may be called again in the same turn.
@@ -226,7 +225,9 @@ impl<S: Socket> Scheduler<S> {
         let (usage, queue) = (&mut self.tenants[key.tenant], &mut self.queues[Resource::Thread]);
         usage.time += here;
         let cost = (here + elsewhere).as_micros() as u64;
-        queue.charge_connection(key, cost.min(shoal_base::switch!("X_MOST", u64::MAX)));
+        let connection = &mut self.connections[key.slot];
+        usage.overtaking.note_visit(cost, mem::take(&mut connection.overtakes));
+        queue.charge_connection(key, connection.take_due(cost));
         if usage.tenant == Tenant::Strangers {
             let others = queue.waiting_tenants().saturating_sub(1).max(1) as u64;
             queue.charge_tenant(key.tenant, (cost * OTHERS_TO_STRANGERS).div_ceil(others));

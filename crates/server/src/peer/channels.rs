@@ -83,7 +83,7 @@ impl Channel {
     }
 
     fn receive(&mut self, scratch: &mut Scratch) -> io::Result<()> {
-        for reads in 0..shoal_base::switch!("X_READS", READS_A_TURN as u64) {
+        for reads in 0..READS_A_TURN {
             let count = self.framed.fill(scratch)?;
             if count == 0 {
                 break;

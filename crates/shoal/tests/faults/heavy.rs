@@ -58,12 +58,12 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
             cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(60));
         }
         for _ in 0..2 {
-            cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+            cluster.await_growth(&everyone, "shoal_gathering_turns_total", 100);
             black_out(cluster);
         }
 
         // A broker that has stood still for a moment finds every producer's socket ready at once.
-        cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+        cluster.await_growth(&everyone, "shoal_gathering_turns_total", 100);
         wait_for("most of the crowd has come back since the blackout", || {
             cluster.metric(0, "shoal_client_connections").filter(|&open| open >= 150.0)
         });
@@ -74,7 +74,7 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
             cluster.await_count(&[0], "shoal_socket_jobs_total");
         }
         cluster.cut_power(&[0]);
-        cluster.await_growth(&[1, 2], "shoal_paired_turns_total", 100);
+        cluster.await_growth(&[1, 2], "shoal_gathering_turns_total", 100);
         cluster.start(&[0]);
         cluster.await_whole();
         crowd.finish();
@@ -92,7 +92,7 @@ fn work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power() 
             cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(100));
         }
         cluster.await_growth(&everyone, "shoal_stretched_gatherings_total", 10);
-        cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+        cluster.await_growth(&everyone, "shoal_gathering_turns_total", 100);
         black_out(cluster);
         crowd.finish();
     });

@@ -299,15 +299,6 @@ impl Store {
     }
 
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
-        self.hand_out(now, true, jobs);
-    }
-
-    /// Lets changes gather for a later [`Store::poll`].
-    pub fn poll_without_journal(&mut self, now: Now, jobs: &mut Vec<Job>) {
-        self.hand_out(now, false, jobs);
-    }
-
-    fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
         self.go_on_verifying();
@@ -320,7 +311,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
+        if let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
             jobs.push(self.begin(now, Work::Journal(write)));
         }
         if self.timers.background_needs_probe() {

@@ -112,6 +112,45 @@ fn a_light_connection_passes_the_crowd_of_its_own_tenant() {
 }
 
 #[test]
+fn thousands_of_light_connections_starve_no_other() {
+    let mut broker = Broker::new();
+    let light = Vec::from_iter((0..4000).map(|_| broker.connect(user("all"), Pipe { takes: CHEAP, ..Pipe::default() })));
+    broker.run(ms(1000));
+    let (heavy, mut light) = (broker.add_greedy(user("all"), 100, CHEAP), light.iter().cycle());
+    broker.run(ms(1000));
+    for _ in 0..10 {
+        broker.served.clear();
+        for _ in 0..200 {
+            light.by_ref().take(12).for_each(|&id| broker.send(id));
+            broker.turn();
+        }
+        assert!(heavy.clone().all(|id| broker.served.contains(&id)));
+    }
+}
+
+#[test]
+fn one_visit_that_is_interrupted_costs_its_connection_no_round() {
+    let mut broker = Broker::new();
+    let unlucky = broker.add_greedy(user("all"), 500, CHEAP).start;
+    broker.run(ms(1000));
+    broker.scheduler.update(broker.now, ConnectionId(unlucky), |pipe| pipe.unpaid = ms(1));
+    broker.run(ms(1000));
+    let between_its_visits = broker.served.split(|&id| id == unlucky).map(<[_]>::len).max();
+    assert!(between_its_visits < Some(1000), "{between_its_visits:?}");
+}
+
+#[test]
+fn replies_take_their_time_from_the_next_visits_but_never_all_of_it() {
+    let mut broker = Broker::new();
+    broker.add_greedy(user("all"), 500, ms(1) / 40);
+    let times = [ms(0), ms(1) / 4, ms(50)].map(|replying| {
+        broker.scheduler.charge_for_replies(replying);
+        broker.turn().as_micros()
+    });
+    assert_eq!(times, [1000, 750, 125]);
+}
+
+#[test]
 fn a_newcomer_waits_for_one_visit_to_each_of_its_own_tenants_connections_at_most() {
     let mut broker = Broker::new();
     broker.add_greedy(user("all"), 20, ms(50));
