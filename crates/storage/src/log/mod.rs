@@ -6,6 +6,7 @@ mod cleaning;
 mod damage;
 mod epochs;
 mod evicted;
+mod generation;
 mod producer_ids;
 mod producers;
 mod retention;
@@ -24,6 +25,7 @@ pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
 pub use self::epochs::{History, Parting, Reign};
+pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
@@ -80,6 +82,9 @@ struct State {
     first_damage: Option<Offset>,
     arrivals: Arrivals,
     cleaning: Cleaning,
+    /// A checkpoint has it at its end.
+    #[serde(skip)]
+    provenance: Provenance,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -250,6 +255,7 @@ impl Log {
             | Change::Purged(_)
             | Change::Promise(_)
             | Change::Expect(_)
+            | Change::Provenance(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -297,6 +303,10 @@ impl Log {
             }
             Change::Expect(history) => {
                 self.state.epochs.expect(self.state.end, history);
+                Vec::new()
+            }
+            Change::Provenance(provenance) => {
+                self.state.provenance = **provenance;
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),
