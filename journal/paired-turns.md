@@ -1,5 +1,7 @@
 # Turns in pairs: one syncs, the next sends
 
+[Removed since](short-turns.md).
+
 ## The problem
 
 With [a beat of 1 ms](gathering.md), a message cost about 72 µs of CPU, and its share of the beat another 44 (a fit to the
@@ -10,7 +12,7 @@ follower's sync, and at the leader again.
 ## The idea
 
 A follower has nothing to say until the turn after it starts a sync. So let one turn start the sync and the next do all the sending
-(`replication/src/stride.rs`). Clients are still read and answered in every turn. That halves the syncs and the packets between
+(last in d52391c7). Clients are still read and answered in every turn. That halves the syncs and the packets between
 brokers. By arithmetic a write then waits 4 ms for turns, against 2.8 at a plain beat of 1 ms and 5.7 at one of 2 ms. A broker
 that is not pacing itself, or is behind, does both in every turn, and so does a turn that finds a slow sync finished.
 

@@ -785,6 +785,12 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
 
+## Turns without pairs
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -123,7 +123,7 @@ pub struct Shedding {
 /// How much a broker has worked in the ways that are meant for a heavy load, since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Modes {
-    /// Turns of the data thread that either synced or sent, because work was being gathered.
+    /// Turns of the data thread after which work could gather.
     pub gathering_turns: u64,
     /// Tenths of a second in which work could gather for longer than usual, because writes were queueing.
     pub stretched_gatherings: u64,

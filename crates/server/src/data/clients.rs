@@ -215,8 +215,9 @@ impl Clients {
         self.scheduler.charge_for_replies(took);
     }
 
-    pub fn deadline(&self) -> Option<Moment> {
-        if self.unflushed.is_empty() { self.scheduler.deadline() } else { Some(Moment::START) }
+    /// At once, if `flush` has left any.
+    pub fn flush_deadline(&self) -> Option<Moment> {
+        (!self.unflushed.is_empty()).then_some(Moment::START)
     }
 
     pub fn close(&mut self, now: Moment, id: ConnectionId) {

@@ -129,9 +129,9 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let unread = earliest([self.links.deadline(), self.clients.deadline()]);
-            deadline = earliest([self.plane.deadline(), unread, accepting]);
-            if unread.is_none_or(|due| due > now.at) {
+            let undone = earliest([self.links.deadline(), self.clients.flush_deadline(), self.clients.scheduler.deadline()]);
+            deadline = earliest([self.plane.deadline(), undone, accepting]);
+            if undone.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
             }
         }
@@ -327,7 +327,7 @@ impl DataLoop {
         }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             let mut mail = Vec::new();
-            self.reactor.wait(Some(until), &mut mail);
+            self.reactor.wait(self.clients.flush_deadline().or(Some(until)), &mut mail);
             self.note_events();
             mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));

@@ -1,0 +1,50 @@
+# Short turns, and the fair queue's tail
+
+## The problem
+
+cfeff3c held half the one-record rate of a6a1108 on one core, and missed a p99 of 50 ms with a third of that core idle. An independent check found two causes.
+
+- **A turn's replies had no bound.** Reading stopped after 2 ms, but every client with an answer was written to, at 15 µs each. Peers waited meanwhile, and then released
+  their own writes in one burst.
+- **The [congested beat](gathering-under-congestion.md) kept itself up.** It grows when writes queue for ten beats, and reckoned that they wait four anyway. With a second round of
+  syncs and [turns in pairs](paired-turns.md) they waited 8.3.
+
+## What we built
+
+- Clients get 1 ms of a turn. Replies come first, and visits get what is left, but an eighth at least.
+- Turns are no longer paired. A write now crosses the links in the turn after each step, and a longer beat saves the same packets without a second mechanism.
+- A connection pays for a dear visit over the next rounds, up to 2 ms of it.
+- Visits that go first for being light get an eighth of their tenant's time at most.
+
+## Figures
+
+Commit d52391c7 has the switches. Each row is one trial of 4 s at 110,000 one-record writes a second, on disk, with one core a broker, and no pairs. The machine's other cores were all busy, so
+this is past the limit. Median, p99 and longest wait, in ms:
+
+| | 1,000 producers | 3,000 producers |
+|---|--:|--:|
+| Turns of 2 ms | 80, 223, 454 | |
+| Of 0.5 ms | 35, 165, 396 | |
+| Of 1 ms | 40, 173, 347 | 111, 392, 786 |
+| 1 ms for replies and another for visits | 41, 121, 241 | |
+| 1 ms, and a slice of 0.1 ms for the journal's thread | 46, 132, 788 | |
+| 1 ms, and nobody goes first | 35, 89, 177 | 79, 364, 857 |
+| 1 ms, and no visit is charged over 0.1 ms | 34, 73, 139 | 103, 498, 1,021 |
+| Both of those (with 1,000 producers, 0.5 ms and the slice too) | 32, 76, 153 | 85, 235, 452 |
+
+## The tail
+
+With a thousand connections a round of the queue takes tens of milliseconds, so losing one round doubles a wait. Two things made a connection lose several.
+
+1. **It was charged for bad luck.** A visit is timed by the clock, and the journal's thread or an interrupt takes the core during a few in a hundred. The queue's front moves by
+   200 µs a round, so 500 µs of that cost two rounds. Reading the thread's CPU time for each visit would cost a system call, and would still count the interrupts.
+2. **It was overtaken without end.** A light connection starts two quanta ahead of the rest, which pays for about 25 visits, and the front stood still meanwhile. Among 3,000 producers
+   that are alike, hundreds look light at any moment.
+
+Neither shows with few connections, which is what the queue's tests had. Moving the front on with each overtaking visit was considered. All arrivals of a round have the same tag, so a
+light producer would then wait for a whole round now and then.
+
+## One queue, or two
+
+If N connections cost r to read and w to answer, and a share s of the core is left for that, one queue has a round of N(r + w)/s. With a queue for each, a write waits for both, and the best that
+can be had is N(√r + √w)²/s, or nearly twice as long. So replies go first. The single trials above could not tell the two apart.
