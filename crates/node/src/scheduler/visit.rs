@@ -227,11 +227,12 @@ impl<S: Socket> Scheduler<S> {
         let cost = (here + elsewhere).as_micros() as u64;
         let connection = &mut self.connections[key.slot];
         usage.overtaking.note_visit(cost, mem::take(&mut connection.overtakes));
-        queue.charge_connection(key, connection.take_due(cost));
         if usage.tenant == Tenant::Strangers {
+            queue.charge_connection(key, cost);
             let others = queue.waiting_tenants().saturating_sub(1).max(1) as u64;
             queue.charge_tenant(key.tenant, (cost * OTHERS_TO_STRANGERS).div_ceil(others));
         } else {
+            queue.charge_connection(key, connection.take_due(cost));
             queue.charge_tenant(key.tenant, cost);
         }
         if here > LONG_VISIT {

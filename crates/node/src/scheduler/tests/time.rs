@@ -5,6 +5,8 @@ use std::ops::Range;
 use super::*;
 
 const CHEAP: Duration = Duration::from_micros(90);
+/// With what is added to each visit.
+const FORTY_A_TURN: Duration = Duration::from_micros(15);
 
 /// Every request is answered at the end of its turn. A greedy connection then sends the next at once.
 struct Broker {
@@ -114,14 +116,14 @@ fn a_light_connection_passes_the_crowd_of_its_own_tenant() {
 #[test]
 fn thousands_of_light_connections_starve_no_other() {
     let mut broker = Broker::new();
-    let light = Vec::from_iter((0..4000).map(|_| broker.connect(user("all"), Pipe { takes: CHEAP, ..Pipe::default() })));
+    let light = Vec::from_iter((0..8000).map(|_| broker.connect(user("all"), Pipe { takes: FORTY_A_TURN, ..Pipe::default() })));
     broker.run(ms(1000));
     let (heavy, mut light) = (broker.add_greedy(user("all"), 100, CHEAP), light.iter().cycle());
     broker.run(ms(1000));
     for _ in 0..10 {
         broker.served.clear();
-        for _ in 0..200 {
-            light.by_ref().take(12).for_each(|&id| broker.send(id));
+        for _ in 0..400 {
+            light.by_ref().take(40).for_each(|&id| broker.send(id));
             broker.turn();
         }
         assert!(heavy.clone().all(|id| broker.served.contains(&id)));
@@ -142,12 +144,12 @@ fn one_visit_that_is_interrupted_costs_its_connection_no_round() {
 #[test]
 fn replies_take_their_time_from_the_next_visits_but_never_all_of_it() {
     let mut broker = Broker::new();
-    broker.add_greedy(user("all"), 500, ms(1) / 40);
-    let times = [ms(0), ms(1) / 4, ms(50)].map(|replying| {
+    broker.add_greedy(user("all"), 500, FORTY_A_TURN);
+    let visits = [ms(0), ms(1) / 4, ms(50)].map(|replying| {
         broker.scheduler.charge_for_replies(replying);
-        broker.turn().as_micros()
+        broker.turn().as_micros() / FORTY_A_TURN.as_micros()
     });
-    assert_eq!(times, [1000, 750, 125]);
+    assert_eq!(visits, [40, 30, 5]);
 }
 
 #[test]
