@@ -117,7 +117,8 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     }
     let folder = format!("target/{LAST_RELEASE}");
     build_commit(LAST_RELEASE, &folder)?;
-    let systems = [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
+    let systems =
+        [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
     measure("yardstick/capacity", &[&systems, arguments].concat())
 }
 

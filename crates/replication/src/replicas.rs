@@ -198,12 +198,7 @@ impl Replicas {
 
     pub fn deadline(&self) -> Option<Moment> {
         let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
-        earliest([
-            unread_notices,
-            self.review_at,
-            self.comparison.deadline(),
-            self.cx.store.deadline(),
-        ])
+        earliest([unread_notices, self.review_at, self.comparison.deadline(), self.cx.store.deadline()])
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {

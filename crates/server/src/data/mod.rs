@@ -129,7 +129,11 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let undone = earliest([self.links.deadline(), self.clients.flush_deadline(), self.clients.scheduler.deadline()]);
+            let undone = earliest([
+                self.links.deadline(),
+                self.clients.flush_deadline(),
+                self.clients.scheduler.deadline(),
+            ]);
             deadline = earliest([self.plane.deadline(), undone, accepting]);
             if undone.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));

@@ -116,7 +116,9 @@ fn a_light_connection_passes_the_crowd_of_its_own_tenant() {
 #[test]
 fn thousands_of_light_connections_starve_no_other() {
     let mut broker = Broker::new();
-    let light = Vec::from_iter((0..8000).map(|_| broker.connect(user("all"), Pipe { takes: FORTY_A_TURN, ..Pipe::default() })));
+    let light = Vec::from_iter(
+        (0..8000).map(|_| broker.connect(user("all"), Pipe { takes: FORTY_A_TURN, ..Pipe::default() })),
+    );
     broker.run(ms(1000));
     let (heavy, mut light) = (broker.add_greedy(user("all"), 100, CHEAP), light.iter().cycle());
     broker.run(ms(1000));
