@@ -165,7 +165,16 @@ impl Connections {
         connection.replies.push_back(None);
         let present_at = echo.map_or(0, |_| connection.fence.present.index);
         let listener = connection.origin.listener;
- Some(Responder { listener, connection: id, header, rights, memory: request.memory(), echo, present_at, turn })
+        Some(Responder {
+            listener,
+            connection: id,
+            header,
+            rights,
+            memory: request.memory(),
+            echo,
+            present_at,
+            turn,
+        })
     }
 
     pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {

@@ -7,6 +7,7 @@ pub mod generations;
 pub mod histories;
 pub mod late_requests;
 mod list;
+pub mod read_barrier;
 pub mod replicas;
 mod verdict;
 pub mod voters;
