@@ -40,7 +40,7 @@ pub struct Cluster {
 pub struct Broker {
     pub api: Api,
     pub replicas: Replicas,
-    disk: MemoryDisk,
+    pub disk: MemoryDisk,
 }
 
 #[derive(Clone, Copy)]

@@ -13,6 +13,7 @@ mod metadata;
 mod nudge;
 mod offsets;
 mod produce;
+mod replay;
 mod requests;
 mod retries;
 mod rights;

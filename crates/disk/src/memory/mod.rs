@@ -34,6 +34,7 @@ struct State {
     capacity: Option<u64>,
     most_files: Option<usize>,
     calls: u64,
+    bytes_read: u64,
     failing_calls: Range<u64>,
     /// The operating system's number for the error of those calls.
     error_number: Option<i32>,
@@ -125,6 +126,10 @@ impl MemoryDisk {
     /// Fails every opening of this file, with the operating system's error of this number.
     pub fn fail_opens(&self, name: &str, error: i32) {
         self.state().failing_opens.insert(name.to_owned(), error);
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.state().bytes_read
     }
 
     pub fn stop_failing_reads(&self) {
@@ -348,6 +353,7 @@ impl File for MemoryFile {
         {
             return Err(io::Error::from_raw_os_error(*error));
         }
+        state.bytes_read += into.len() as u64;
         let contents = &state.inode(self.inode).visible;
         if position.saturating_add(into.len() as u64) > contents.size() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());

@@ -31,6 +31,7 @@ mod operators;
 mod order;
 mod own_word;
 mod quotas;
+mod reading;
 mod refusals;
 mod replicas;
 mod revocations;
