@@ -120,6 +120,10 @@ impl<S: Socket> Scheduler<S> {
                 .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
             {
                 Some(Incoming::Request(mut request)) => {
+                    if let Some(work) = driver.recompression(connection.id, &mut request) {
+                        connection.next = Some(Ok(Incoming::Unconverted(Box::new((request, work)))));
+                        continue;
+                    }
                     request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };

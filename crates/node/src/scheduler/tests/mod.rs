@@ -123,6 +123,10 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
+    fn recompression(&mut self, _: ConnectionId, _: &mut Request) -> Option<shoal_api::Recompression> {
+        None
+    }
+
     fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
     }
