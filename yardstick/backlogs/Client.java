@@ -89,6 +89,12 @@ public final class Client {
                 inThreads(readers.length, index -> readers[index] = read(call, call.get("ranges").get(index)));
                 return Map.of("readers", readers);
             }
+            case "tail" -> {
+                return tail(call);
+            }
+            case "find" -> {
+                return find(call);
+            }
             default -> throw new IllegalArgumentException(call.toString());
         }
         return Map.of();
@@ -101,7 +107,7 @@ public final class Client {
         long tombstoneEvery = call.path("tombstone_every").asLong(Long.MAX_VALUE);
         double rate = call.path("rate").asDouble(0);
         String prefix = call.path("key_prefix").asText("key-");
-        boolean oneByOne = call.path("one_by_one").asBoolean();
+        boolean oneByOne = call.path("one_by_one").asBoolean(), stamped = call.path("stamped").asBoolean();
         var ledger = new Ledger[partitions];
         for (int p = 0; p < partitions; p++) ledger[p] = new Ledger(topic, p);
         inThreads(producers, first -> {
@@ -116,6 +122,7 @@ public final class Client {
                     byte[] key = keys == 0 ? null : (prefix + n % keys * (n / keys % 2 == 0 ? 1_000_000_007L : 2_147_483_647L) % keys).getBytes();
                     int from = random.nextInt(TEXT.length - size), partition = (int) (n % partitions);
                     byte[] value = n >= keys && (n + 1) % tombstoneEvery == 0 ? null : Arrays.copyOfRange(TEXT, from, from + size);
+                    if (stamped) ByteBuffer.wrap(value).putLong(due);
                     int sum = checksum(key, value);
                     var sent = producer.send(new ProducerRecord<>(topic, partition, key, value), (where, e) -> {
                         if (e != null) fail(e);
@@ -168,6 +175,59 @@ public final class Client {
                 }
             } while (call.get("again").asBoolean() && System.nanoTime() < deadline);
             return Map.of("s", (System.nanoTime() - began) / 1e9, "longest_s", longest / 1e9, "superseded", superseded, "bytes", bytes, "whole", unfinished == 0);
+        }
+    }
+
+    static List<TopicPartition> partitions(JsonNode call) {
+        return IntStream.range(0, call.get("partitions").asInt()).mapToObj(p -> new TopicPartition(call.get("topic").asText(), p)).toList();
+    }
+
+    /** Gives each new stamped record's partition, offset, checksum and age in milliseconds, and the bytes that each broker sent. */
+    static Map<String, ?> tail(JsonNode call) {
+        var records = new ArrayList<List<?>>();
+        var bytes = new HashMap<String, Object>();
+        try (var consumer = new KafkaConsumer<>(settings(call), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            consumer.assign(partitions(call));
+            consumer.seekToEnd(List.of());
+            for (long end = System.nanoTime() + call.get("seconds").asLong() * 1_000_000_000; System.nanoTime() < end; )
+                for (var it : consumer.poll(Duration.ofMillis(100))) {
+                    double age = (System.nanoTime() - ByteBuffer.wrap(it.value()).getLong()) / 1e6;
+                    records.add(List.of(it.partition(), it.offset(), Integer.toUnsignedLong(checksum(null, it.value())), age));
+                }
+            consumer.metrics().forEach((name, metric) -> {
+                if (name.name().equals("incoming-byte-total") && name.tags().containsKey("node-id"))
+                    bytes.put(name.tags().get("node-id").substring("node-".length()), metric.metricValue());
+            });
+        }
+        return Map.of("records", records, "bytes", bytes);
+    }
+
+    /** Looks one time up in every partition, and then reads each record found and the one before it. */
+    static Map<String, ?> find(JsonNode call) {
+        long time = call.get("unix_ms").asLong();
+        try (var consumer = new KafkaConsumer<>(settings(call), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            var times = new HashMap<TopicPartition, Long>();
+            partitions(call).forEach(it -> times.put(it, time));
+            var ends = consumer.endOffsets(times.keySet());
+            long began = System.nanoTime();
+            var found = consumer.offsetsForTimes(times);
+            double ms = (System.nanoTime() - began) / 1e6;
+            var unchecked = new HashMap<TopicPartition, Long>();
+            found.forEach((partition, it) -> unchecked.put(partition, it == null ? ends.get(partition) : it.offset()));
+            consumer.assign(times.keySet());
+            unchecked.forEach((partition, offset) -> consumer.seek(partition, Math.max(0, offset - 1)));
+            while (!unchecked.isEmpty())
+                for (var it : consumer.poll(Duration.ofMillis(100))) {
+                    var partition = new TopicPartition(it.topic(), it.partition());
+                    Long offset = unchecked.get(partition);
+                    if (offset == null) continue;
+                    if (it.timestamp() >= time != it.offset() >= offset) throw new AssertionError(partition + " has another time at " + offset);
+                    if (it.offset() >= Math.min(offset, ends.get(partition) - 1)) {
+                        unchecked.remove(partition);
+                        consumer.pause(List.of(partition));
+                    }
+                }
+            return Map.of("ms", ms);
         }
     }
 

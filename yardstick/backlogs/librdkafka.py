@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 from zlib import crc32
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import OFFSET_END, Consumer, Producer, TopicPartition
 
 Json = dict[str, Any]
 BOOTSTRAP, LEDGERS = {"bootstrap.servers": sys.argv[1], "log_level": 0}, Path(sys.argv[2])
@@ -76,6 +76,22 @@ def read_share(call: Json, first: float, last: float) -> Json:
     return {"s": seconds, "longest_s": longest, "superseded": superseded, "bytes": size, "whole": not unfinished}
 
 
+def tail(call: Json) -> Json:
+    reports: list[str] = []
+    settings = {"group.id": "unused", "enable.auto.commit": False, "statistics.interval.ms": 1000}
+    consumer = Consumer(BOOTSTRAP | settings | call["settings"] | {"stats_cb": reports.append})
+    consumer.assign([TopicPartition(call["topic"], it, OFFSET_END) for it in range(call["partitions"])])
+    records, end = [], time.monotonic() + call["seconds"]
+    while time.monotonic() < end:
+        if (record := consumer.poll(0.1)) is not None:
+            assert not record.error(), record.error()
+            age_ms = (time.monotonic_ns() - int.from_bytes(record.value()[:8], "big")) / 1e6
+            records.append((record.partition(), record.offset(), crc32(record.value()), age_ms))
+    consumer.close()
+    brokers = json.loads(reports[-1])["brokers"].values()
+    return {"records": records, "bytes": {it["nodeid"]: it["rxbytes"] for it in brokers}}
+
+
 for line in sys.stdin:
     asked = json.loads(line)
-    print(json.dumps({"write": write, "waits": waits, "read": read}[asked["verb"]](asked)), flush=True)
+    print(json.dumps({"write": write, "waits": waits, "read": read, "tail": tail}[asked["verb"]](asked)), flush=True)

@@ -1,6 +1,9 @@
 """Consumers of old data."""
 
+import time
+from array import array
 from collections.abc import Callable, Iterator
+from statistics import median
 
 from backlogs.session import Client, Json, Session, spread
 
@@ -65,3 +68,52 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
     with session.live_writers() as live:
         for kind, client in clients.items():
             yield {"client": kind} | alone[kind] | {"beside_writers_mb_s": timed(client, live)["mb_s"]} | live()
+
+
+def in_rack(session: Session) -> Iterator[Json]:
+    """Clients are next to every broker here, so a consumer saves no time by staying in its rack."""
+    session.create({"new": spread(session.row.partitions)})
+    session.part_zones()
+    writer, home = session.client("java"), session.brokers[1]
+    stamped: Json = {"bytes": 1000, "stamped": True, "settings": {"linger.ms": 0}}
+    session.write("new", writer, "begin_writing", rate=session.row.size, **stamped)
+
+    def tail(client: Client, seconds: int, rack: str) -> Json:
+        settings = {"client.rack": rack}
+        return client("tail", topic="new", partitions=session.row.partitions, seconds=seconds, settings=settings)
+
+    runs = {}
+    for kind in session.row.clients:
+        client = session.client(kind)
+        tail(client, 10 if session.is_kafka else 4, f"rack{home.rack}")
+        runs[kind] = tail(client, 8, ""), tail(client, 8, f"rack{home.rack}")
+    writer("end_writing")
+    folder = session.cluster.folder / "ledgers"
+    ledgers = [array("I", (folder / f"new-{it}").read_bytes()) for it in range(session.row.partitions)]
+
+    def ages(name: str, run: Json) -> Json:
+        due: dict[int, int] = {}
+        for partition, offset, checksum, _ in run["records"]:
+            assert offset == due.get(partition, offset) and ledgers[partition][offset] == checksum
+            due[partition] = offset + 1
+        assert len(due) == len(ledgers)
+        # The first quarter includes finding the brokers.
+        ms = sorted(age for *_, age in run["records"][len(run["records"]) // 4 :])
+        return {f"{name}_p50_ms": ms[len(ms) // 2], f"{name}_p99_ms": ms[len(ms) * 99 // 100]}
+
+    for kind, (anywhere, local) in runs.items():
+        percent = 100 * local["bytes"].get(str(home.node), 0) / sum(local["bytes"].values())
+        yield {"client": kind, "percent_in_rack": percent} | ages("leader", anywhere) | ages("rack", local)
+
+
+def by_time(session: Session) -> Iterator[Json]:
+    session.create({"old": spread(session.row.partitions)})
+    began = time.time()
+    session.fill("old", session.row.size)
+    took = time.time() - began
+    session.part_zones()
+    call = {"topic": "old", "partitions": session.row.partitions, "settings": {"max.partition.fetch.bytes": 1}}
+    # The first ten warm the compilers up.
+    moments = [began + took * (7 * turn % 20) / 20 for turn in range(20)]
+    ms = [session.java("find", unix_ms=int(it * 1000), **call)["ms"] for it in moments][10:]
+    yield {"median_ms": median(ms), "longest_ms": max(ms)}

@@ -34,6 +34,7 @@ FAR_KAFKA = {
     "replica.socket.receive.buffer.bytes": -1,
     "replica.fetch.max.bytes": 10 << 20,
 }
+RACK_AWARE_KAFKA = {"replica.selector.class": "org.apache.kafka.common.replica.RackAwareReplicaSelector"}
 LIVE_RATE, USUAL_S = 2000, 3
 
 
@@ -59,8 +60,8 @@ def prepare() -> None:
 class Client:
     def __init__(self, kind: str, cluster: Cluster) -> None:
         if kind == "java":
-            options = ["-Xms1g", "-Xmx4g", "-XX:ActiveProcessorCount=4", "-cp", f"{BUILT}:{systems.CLASSPATH}"]
-            command = systems.java(*options, "Client")
+            options = ["-Xms1g", "-Xmx4g", "-XX:ActiveProcessorCount=4", "-XX:-UsePerfData"]
+            command = systems.java(*options, "-cp", f"{BUILT}:{systems.CLASSPATH}", "Client")
         else:
             command = ["env", f"PYTHONPATH={BUILT.parent}/python-client", sys.executable, HERE / "librdkafka.py"]
         servers = ",".join(f"{host}:{systems.CLIENT_PORT}" for host in cluster.bootstrap)
@@ -85,7 +86,7 @@ class Session:
     def __enter__(self) -> "Session":
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         if self.is_kafka:
-            systems.KAFKAS[self.system] |= PROMPT_KAFKA | (FAR_KAFKA if self.row.far_ms else {})
+            systems.KAFKAS[self.system] |= PROMPT_KAFKA | RACK_AWARE_KAFKA | (FAR_KAFKA if self.row.far_ms else {})
         (self.cluster.folder / "ledgers").mkdir()
         self.cluster.build()
         if self.row.slow_reads:
