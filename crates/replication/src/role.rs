@@ -201,6 +201,7 @@ impl Replicas {
             self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
         {
             leader.handle_metadata(cx, partition, &topic.config);
+            leader.review_generation(cx);
         }
     }
 

@@ -7,6 +7,7 @@ mod lookup;
 mod mending;
 mod producer_budget;
 mod recovery;
+mod replacing;
 mod room;
 mod scrub;
 mod setting_aside;
@@ -32,6 +33,7 @@ use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
+use self::replacing::Replacements;
 use self::room::Room;
 use self::scrub::Scrub;
 use self::setting_aside::SetAside;
@@ -59,7 +61,7 @@ pub enum Notice {
     Loaded(PartitionId),
     /// The log had no known damage until now.
     Damaged(PartitionId),
-    /// Some or all of its damage is gone. After a mend this is said again, once that would outlast a crash.
+    /// Some or all of its damage is gone, or it is outdated no longer. After a mend this is said again, once that would outlast a crash.
     Mended(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
@@ -102,6 +104,7 @@ pub struct Store {
     scrub: Scrub,
     unverified: Unverified,
     mending: Mending,
+    replacements: Replacements,
     producers: ProducerBudget,
     set_aside: SetAside,
     timers: Timers,
@@ -186,10 +189,6 @@ impl Store {
         self.record(id, Change::Expect(history));
     }
 
-    pub fn clear_stamp(&mut self, id: PartitionId) {
-        self.record(id, Change::Stamp(None));
-    }
-
     pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {
         if self.logs[&id].stamp() != Some(epoch) {
             self.record(id, Change::Stamp(Some(epoch)));
@@ -207,6 +206,10 @@ impl Store {
         if !self.is_full() {
             self.record(id, Change::Uptime(self.timekeeper.uptime_ms()));
         }
+    }
+
+    pub fn clear_stamp(&mut self, id: PartitionId) {
+        self.record(id, Change::Stamp(None));
     }
 
     /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be mended.
@@ -282,6 +285,7 @@ impl Store {
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::Mend(slice) => self.finish_slice_to_mend(now.at, *slice),
+            Work::Replace(step) => self.finish_step_to_replace(now.at, *step),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
             Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
@@ -328,6 +332,7 @@ impl Store {
         }
         jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
         jobs.extend(self.next_slice_to_mend(now.at).map(|slice| self.begin(now, Work::Mend(slice))));
+        jobs.extend(self.next_step_to_replace(now).map(|step| self.begin(now, Work::Replace(step))));
         jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
     }
@@ -388,6 +393,7 @@ impl Store {
             | Change::Purged(_)
             | Change::Promise(_)
             | Change::Expect(_)
+            | Change::Provenance(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }
@@ -405,6 +411,7 @@ impl Store {
                 self.logs.remove(&id);
             }
         }
+        self.review_replacement(id);
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
         let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
         self.checkpoints.awaiting_holes.extend(with_holes);
