@@ -165,7 +165,7 @@ impl Api {
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
-        self.fetches.forget(connection);
+        self.fetches.handle_gone(connection);
         self.lookups.forget(connection);
         self.gate.forget(connection);
     }
@@ -358,7 +358,7 @@ impl Api {
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
-                self.fetches.forget(connection);
+                self.fetches.handle_gone(connection);
                 self.gate.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);

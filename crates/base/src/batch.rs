@@ -142,13 +142,13 @@ fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
     Ok(header.size())
 }
 
-fn header_of(batch: &[u8]) -> BatchHeader<'_> {
+pub(crate) fn header_of(batch: &[u8]) -> BatchHeader<'_> {
     BatchHeader(batch.first_chunk().expect("a batch holds its header"))
 }
 
 /// A whole, verified batch that has its place in a log. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch(Bytes);
+pub struct Batch(pub(crate) Bytes);
 
 impl Batch {
     /// Takes one batch off the front of `bytes`, whose memory it shares.

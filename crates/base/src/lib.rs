@@ -1,6 +1,7 @@
 //! The words that every part of Shoal shares: identities, time, and record batches.
 
 mod batch;
+mod batches;
 mod cluster_time;
 mod encoding;
 mod frame;
@@ -9,6 +10,7 @@ mod hold_down;
 mod ids;
 pub mod marks;
 mod producer_id;
+mod recent;
 mod retention;
 mod shares;
 mod skip;
@@ -22,6 +24,7 @@ mod verdict;
 mod version;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
+pub use batches::{Batches, Packer};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
 pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
@@ -29,6 +32,7 @@ pub use guessers::Guessers;
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use producer_id::ProducerOwner;
+pub use recent::Recent;
 pub use retention::Retention;
 pub use shares::{Account, Shares};
 pub use skip::Skip;

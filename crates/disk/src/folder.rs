@@ -97,8 +97,14 @@ impl FolderDisk {
 
         let flags = OFlags::RDWR | OFlags::CLOEXEC | if create { OFlags::CREATE } else { OFlags::empty() };
         let file = openat(&self.folder, name, flags, Mode::from_raw_mode(0o666))?.into();
-        let (direct, is_unsynced) = Default::default();
-        let file = Arc::new(FolderFile { file, direct, is_unsynced, closings: self.closings.clone() });
+        let (direct, is_unsynced, reads_only_what_is_asked) = Default::default();
+        let file = Arc::new(FolderFile {
+            file,
+            direct,
+            is_unsynced,
+            reads_only_what_is_asked,
+            closings: self.closings.clone(),
+        });
         let _evicted = self.open_files().keep(name, file.clone(), name_changes, self.most_open);
         Ok(file)
     }
@@ -207,6 +213,7 @@ struct FolderFile {
     /// The same file opened for direct, synchronous writes, if its file system has them.
     direct: OnceLock<Option<fs::File>>,
     is_unsynced: AtomicBool,
+    reads_only_what_is_asked: AtomicBool,
     closings: Arc<Closings>,
 }
 
@@ -347,7 +354,15 @@ impl File for FolderFile {
 
     #[cfg(target_os = "linux")]
     fn stop_reading_ahead(&self) {
-        // SAFETY: the descriptor is open, and the call touches no memory of ours. It is advice, so it may fail.
-        unsafe { libc::posix_fadvise(self.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+        if !self.reads_only_what_is_asked.swap(true, Ordering::Relaxed) {
+            _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn expect_read(&self, bytes: Range<u64>) {
+        if let Ok(len) = (bytes.end - bytes.start).try_into() {
+            _ = rustix::fs::fadvise(&self.file, bytes.start, Some(len), rustix::fs::Advice::WillNeed);
+        }
     }
 }

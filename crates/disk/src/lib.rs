@@ -76,6 +76,9 @@ pub trait File: Send + Sync {
 
     /// From now on, read only what is asked for. A kernel may read megabytes ahead, and syncs wait behind them.
     fn stop_reading_ahead(&self) {}
+
+    /// These bytes will be read soon, and the device may begin with them now.
+    fn expect_read(&self, _bytes: Range<u64>) {}
 }
 
 /// Whether the error only says that there is no room, and so may pass.

@@ -2,6 +2,7 @@
 //! answers, and drops it at the first doubt.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -10,7 +11,7 @@ use shoal_base::{
     Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold,
 };
 use shoal_metadata::{Delta, Image};
-use shoal_replication::{Replicas, Waiter};
+use shoal_replication::{Read, Replicas, Waiter};
 
 use crate::context::World;
 use crate::early_commits::EarlyCommits;
@@ -314,7 +315,10 @@ impl Seat {
             if next >= committed || *allowance == 0 {
                 return;
             }
-            let Ok(Some(batches)) = replicas.read(self.id, next, *allowance) else { return };
+            let Ok(Poll::Ready(span)) = replicas.read(Read::by_broker(self.id, next, *allowance)) else {
+                return;
+            };
+            let batches = Vec::from_iter(span.into_batches());
             let next = batches.last().map_or(committed, |last| last.header().end_offset());
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());

@@ -1,8 +1,8 @@
 //! What clients can ask of the partitions that this broker leads.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
-use shoal_storage::{Log, Lookup};
+use shoal_storage::Log;
 
 use crate::Replicas;
 use crate::context::Context;
@@ -126,30 +126,6 @@ impl Replicas {
         Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
     }
 
-    /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.
-    pub fn read(
-        &mut self,
-        id: PartitionId,
-        from: Offset,
-        max_bytes: usize,
-    ) -> Result<Option<Vec<Batch>>, Refusal> {
-        let high_watermark = self.leading(id)?.high_watermark;
-        let mut batches = found(self.cx.store.read(id, from, high_watermark, max_bytes))?;
-        self.cx.hide_skipped(id, batches.iter_mut().flatten());
-        if let Some((batches, Role::Leader(leader))) = batches.as_ref().zip(self.roles.get_mut(&id)) {
-            leader.usage.count_read(batches.iter().map(|batch| batch.len()).sum());
-        }
-        Ok(batches)
-    }
-
-    /// The first such batch with a record of this time or later. `None` while it loads.
-    pub fn find_time(&mut self, id: PartitionId, unix_ms: i64) -> Result<Option<Option<Batch>>, Refusal> {
-        let high_watermark = self.leading(id)?.high_watermark;
-        let mut batch = found(self.cx.store.find_time(id, unix_ms, high_watermark))?;
-        self.cx.hide_skipped(id, batch.iter_mut().flatten());
-        Ok(batch)
-    }
-
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.
     pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {
         let (leader, epoch) = match self.roles.get(&id) {
@@ -214,12 +190,4 @@ impl Context {
 
 fn why_not_leading(image: &Image, id: PartitionId) -> Refusal {
     image.partition(id).map_or(Refusal::UnknownPartition, |_| Refusal::NotLeader)
-}
-
-fn found<T>(lookup: Lookup<T>) -> Result<Option<T>, Refusal> {
-    match lookup {
-        Lookup::Found(found) => Ok(Some(found)),
-        Lookup::Loading => Ok(None),
-        Lookup::Damaged => Err(Refusal::DiskTrouble),
-    }
 }

@@ -47,6 +47,7 @@ pub use log::{
     Reign, SequenceCheck,
 };
 pub use mend::Patch;
+pub use reads::Reader;
 pub use set_aside::{Certainty, SetAsideFile};
-pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};
+pub use store::{Health, Lookup, Notice, Pick, ProducerUsage, Query, Span, Store, Unfitting};
 pub use trouble::OtherVersion;

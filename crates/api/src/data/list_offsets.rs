@@ -4,22 +4,26 @@
 //! confirmed, or for its lease in the case of the first offset. That is asked for all of a request's partitions at once.
 //!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
-//! first that must wait, so it never has more than one read in flight. It also parks when searching has
+//! first that must wait, while the disk works for the next few too. It also parks when searching has
 //! had its share of a poll, since every partition may have a large batch to decompress.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
+use std::task::Poll;
 use std::time::Duration;
 
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::Records;
-use shoal_replication::{Arrival, Leading, Lease, Refusal, Replicas, Waiter};
+use shoal_replication::{
+    Arrival, Isolation, Leading, Lease, Offsets, Pick, Read, Reader, Refusal, Replicas, Waiter,
+};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
 use slab::Slab;
 
+use super::isolation_of;
 use super::leadership::leading_in;
 use crate::admin::repeated;
 use crate::alarms::Alarms;
@@ -31,7 +35,6 @@ use crate::{Api, ConnectionId};
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const MAX_TIMESTAMP: i64 = -3;
-/// Without tiered storage, all of a log is local.
 const EARLIEST_LOCAL: i64 = -4;
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,6 +43,7 @@ const START_SETTLES_WITHIN: Duration = Duration::from_millis(500);
 /// Tells our waiters from those of fetches.
 const WAITER_MARK: u64 = 1 << 61;
 const SCAN_BYTES: usize = 1 << 20;
+const READS_AHEAD: usize = 8;
 /// The bytes that all searches together go through in one poll. The last may go beyond it by one batch.
 const SEARCH_BYTES_A_POLL: usize = 16 << 20;
 /// What a byte counts for while it is compressed. Even one that yields nothing can take a decoder this long.
@@ -71,8 +75,8 @@ impl Handler for ListOffsetsRequest {
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();
                 let wanted = match time {
-                    EARLIEST | EARLIEST_LOCAL => Wanted::Start,
-                    time => Wanted::Time(time),
+                    EARLIEST | EARLIEST_LOCAL => Wanted::Start { is_local: time == EARLIEST_LOCAL },
+                    time => Wanted::Time(time, isolation_of(self.isolation_level)),
                 };
                 questions.push(Question::new(topic, index, id, epoch, wanted));
             }
@@ -136,7 +140,7 @@ impl Lookups {
         for (at, question) in questions.iter_mut().enumerate() {
             let Ok(id) = question.id else { continue };
             match question.wanted {
-                Wanted::Start => _ = replicas.lease(now, id, arrival),
+                Wanted::Start { .. } => _ = replicas.lease(now, id, arrival),
                 // All renewals begin now, or each would wait for the one before.
                 Wanted::EndOfEpoch(asked) => {
                     if replicas.leading(id).is_ok_and(|it| !knows_end_of(&it, asked)) {
@@ -233,13 +237,16 @@ impl Lookups {
         replicas: &mut Replicas,
         connections: &mut Connections,
     ) {
+        let reader = Reader::Client(lookup.to.connection.0);
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
             lookup.alarm = lookup.arrived + PATIENCE;
             let answer = match question.wanted {
-                Wanted::Start => {
-                    question.start(now, replicas, lookup.arrived, lookup.arrival, &mut lookup.alarm)
+                Wanted::Start { is_local } => {
+                    question.start(is_local, now, replicas, lookup.arrived, lookup.arrival, &mut lookup.alarm)
                 }
-                Wanted::Time(time) => question.at_time(time, replicas, &mut self.searched_bytes),
+                Wanted::Time(time, isolation) => {
+                    question.at_time(time, isolation, reader, replicas, &mut self.searched_bytes)
+                }
                 Wanted::EndOfEpoch(asked) => {
                     question.end_of_epoch(asked, now, replicas, lookup.arrival, &mut lookup.alarm)
                 }
@@ -254,6 +261,9 @@ impl Lookups {
                         self.postponed.push(connection);
                         self.postponed_at = now.at;
                     }
+                    let next = lookup.questions[lookup.answers.len()..].iter().take(READS_AHEAD);
+                    next.filter_map(|it| it.first_read(reader))
+                        .for_each(|read| _ = replicas.read_ahead(read));
                     self.watchers.insert((id, connection));
                     self.alarms.set(lookup.alarm, connection);
                     self.parked.insert(connection, (id, lookup));
@@ -296,9 +306,11 @@ fn respond(
 
 #[derive(Clone, Copy)]
 pub(super) enum Wanted {
-    Start,
+    Start {
+        is_local: bool,
+    },
     /// A time, or one of the other negative constants.
-    Time(i64),
+    Time(i64, Isolation),
     EndOfEpoch(i32),
 }
 
@@ -332,9 +344,15 @@ impl Question {
         Self { topic, index, id, epoch, wanted, unconfirmed: None, search: None }
     }
 
+    fn first_read(&self, reader: Reader) -> Option<Read> {
+        let Wanted::Time(time @ 0.., isolation) = self.wanted else { return None };
+        Some(Read { reader, id: self.id.ok()?, from: 0, isolation, pick: Pick::AsLateAs(time) })
+    }
+
     /// `None` until we hold the lease and the start is settled. It then sets the alarm.
     fn start(
         &self,
+        is_local: bool,
         now: Now,
         replicas: &mut Replicas,
         arrived: Moment,
@@ -343,9 +361,11 @@ impl Question {
     ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let Leading { epoch, log, .. } = leading_in(replicas, id, self.epoch)?;
-        let epoch = log.epoch_at(log.start()).unwrap_or(epoch).0;
+        let Offsets { start, local_start, .. } = Offsets::of(log);
+        let offset = if is_local { local_start } else { start };
+        let epoch = log.epoch_at(offset).unwrap_or(epoch).0;
         *alarm = match (replicas.lease(now, id, arrival), replicas.settled_start(now, id)) {
-            (Lease::Held, Some(offset)) => return Ok(Some(Found { offset, time: -1, epoch })),
+            (Lease::Held, Some(_)) => return Ok(Some(Found { offset, time: -1, epoch })),
             (Lease::Held, None) => [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN]
                 .into_iter()
                 .filter(|&until| now.at < until)
@@ -396,12 +416,15 @@ impl Question {
     fn at_time(
         &mut self,
         asked: i64,
+        isolation: Isolation,
+        reader: Reader,
         replicas: &mut Replicas,
         searched_bytes: &mut usize,
     ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
-        let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
+        let (start, end, committed) =
+            (leading.log.start(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
         let time = match asked {
             // Until then the last leader may have acknowledged more than our high watermark shows.
             _ if !leading.is_settled() => return Err(ErrorCode::OffsetNotAvailable),
@@ -411,8 +434,14 @@ impl Question {
             time @ 0.. => time,
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
-        let search =
-            self.search.get_or_insert(Search { time, scan_from: None, log_end: end, greatest: None });
+        let search = self.search.get_or_insert(Search {
+            reader,
+            isolation,
+            time,
+            scan_from: None,
+            log_end: end,
+            greatest: None,
+        });
         loop {
             let found = search.resume(replicas, id, start..committed, searched_bytes)?;
             if asked != MAX_TIMESTAMP || found.is_none_or(|found| found.offset >= 0) {
@@ -443,6 +472,8 @@ fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
 
 /// For the first record at or after a time.
 struct Search {
+    reader: Reader,
+    isolation: Isolation,
     time: i64,
     /// Set if the batch that the index named had lost its match to deletion or compaction.
     scan_from: Option<Offset>,
@@ -464,18 +495,19 @@ impl Search {
             let log = replicas.leading(id).map_err(code_of)?.log;
             let from = self.scan_from.map(|from| log.skip_earlier(from.max(readable.start), self.time));
             let until = if self.greatest.is_some() { self.log_end.min(readable.end) } else { readable.end };
-            let batches = match from {
-                None => replicas.find_time(id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
-                Some(from) if from < until => replicas.read(id, from, SCAN_BYTES),
-                Some(_) => Ok(Some(Vec::new())),
+            let (from, pick) = match from {
+                None => (0, Pick::AsLateAs(self.time)),
+                Some(from) if from < until => (from, Pick::Bytes(SCAN_BYTES)),
+                Some(_) => return Ok(Some(self.greatest.unwrap_or(NOTHING))),
             };
-            let Some(batches) = batches.map_err(code_of)? else { return Ok(None) };
-            if batches.is_empty() {
+            let read = Read { reader: self.reader, id, from, isolation: self.isolation, pick };
+            let Poll::Ready(span) = replicas.read(read).map_err(code_of)? else { return Ok(None) };
+            if span.pieces.is_empty() {
                 return Ok(Some(self.greatest.unwrap_or(NOTHING)));
             }
-            for batch in &batches {
+            for batch in span.into_batches() {
                 self.scan_from = Some(batch.header().end_offset());
-                if let Some(found) = self.first_in(batch, readable.start, searched_bytes) {
+                if let Some(found) = self.first_in(&batch, readable.start, searched_bytes) {
                     return Ok(Some(found));
                 }
                 if *searched_bytes >= SEARCH_BYTES_A_POLL {

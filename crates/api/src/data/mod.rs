@@ -24,4 +24,9 @@ pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
+use shoal_replication::Isolation;
 pub(crate) use throttling::ProduceQuota;
+
+fn isolation_of(level: i8) -> Isolation {
+    if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }
+}

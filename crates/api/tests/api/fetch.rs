@@ -1,7 +1,10 @@
+use std::task::Poll;
+
 use shoal_base::TopicId;
 use shoal_metadata::{Delta, Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
-use shoal_storage::Limits;
+use shoal_replication::Read;
+use shoal_storage::{Limits, Span};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
 use shoal_wire::messages::fetch_request::ForgottenTopic;
@@ -159,7 +162,8 @@ fn a_large_batch_is_not_copied() {
     cluster.write(0, &batch(&[1], 100_000, Codec::None, None));
     let client = cluster.connect(0);
     cluster.send(client, 17, &fetch(&[(0, 0)]));
-    let stored = cluster.brokers[0].replicas.read(partition(0), 0, 1).unwrap().unwrap();
+    let read = cluster.brokers[0].replicas.read(Read::by_broker(partition(0), 0, 1));
+    let Ok(Poll::Ready(Span { pieces: stored, .. })) = read else { panic!("{read:?}") };
     assert!(cluster.frame(client).unwrap().pieces().iter().any(|piece| piece.as_ptr() == stored[0].as_ptr()));
 }
 
@@ -204,7 +208,8 @@ fn served_to_a_slow_consumer(order: &[i32], max_bytes: usize, in_session: bool) 
         cluster.wait(3000);
         (1..3).for_each(|index| _ = cluster.write(index, &small()));
         let positions = order.iter().map(|&index| (index, offsets.get(index as usize).copied().unwrap_or(0)));
-        let request = fetch(&Vec::from_iter(positions)).with_max_bytes(max_bytes as i32);
+        let mut request = fetch(&Vec::from_iter(positions)).with_max_bytes(max_bytes as i32);
+        request.topics[0].partitions.iter_mut().for_each(|it| it.partition_max_bytes = 1024);
         let request =
             request.with_session_id(session).with_session_epoch(if in_session { epoch } else { -1 });
         cluster.send(client, 17, &request);

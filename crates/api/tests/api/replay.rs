@@ -31,8 +31,13 @@ fn a_replay_reads_each_byte_about_once_whatever_the_sizes() {
         let mut positions = Vec::from_iter((0..partitions).map(|index| (index, 0)));
         while !positions.is_empty() {
             let mut request = fetch(&positions).with_max_bytes(limit as i32);
-            request.topics[0].partitions.iter_mut().for_each(|it| it.partition_max_bytes = partition_limit as i32);
-            for ((_, position), (_, error, offsets)) in positions.iter_mut().zip(fetched(&cluster.call(client, 17, &request))) {
+            request.topics[0]
+                .partitions
+                .iter_mut()
+                .for_each(|it| it.partition_max_bytes = partition_limit as i32);
+            for ((_, position), (_, error, offsets)) in
+                positions.iter_mut().zip(fetched(&cluster.call(client, 17, &request)))
+            {
                 assert!(error == 0 && offsets.iter().zip(*position..).all(|(&got, due)| got == due));
                 *position += offsets.len() as i64;
             }
@@ -52,10 +57,12 @@ fn a_response_is_as_large_as_its_client_allows() {
     let mut cluster = backlog(20, 20, 100_000);
     let all = Vec::from_iter((0..20).map(|index| (index, 0)));
     let counts = |cluster: &mut Cluster, request| {
-        Vec::from_iter(fetched(&cluster.ask(0, 17, &request)).into_iter().map(|(_, _, offsets)| offsets.len()))
+        Vec::from_iter(
+            fetched(&cluster.ask(0, 17, &request)).into_iter().map(|(_, _, offsets)| offsets.len()),
+        )
     };
     assert_eq!(counts(&mut cluster, fetch(&all)), [10; 20]);
-    assert_eq!(counts(&mut cluster, fetch(&all).with_max_bytes(2_550_000))[..4], [10, 10, 5, 0]);
+    assert_eq!(counts(&mut cluster, fetch(&all).with_max_bytes(2_550_000))[..3], [10, 10, 0]);
 
     let mut request = fetch(&[(0, 0)]);
     request.topics[0].partitions[0].partition_max_bytes = 8_050_000;

@@ -667,7 +667,7 @@ fn records_are_not_given_up_if_their_file_has_just_been_put_back() {
 /// Seed 93001456 of a tree after eaaf552.
 #[test]
 fn a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy() {
-    let lowered = [("storage: cold reads of one log", 1)].into();
+    let lowered = [("storage: cold reads in flight", 1)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let partition = sim.create_partition_with("t", &[A], &[("segment.bytes", "2048")]).await;
         let mut producer = sim.producer(&partition).await;

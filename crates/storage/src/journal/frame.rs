@@ -44,6 +44,11 @@ pub(super) fn position_of(byte: usize) -> u64 {
     (byte + (byte / PAYLOAD + 1) * HEADER) as u64
 }
 
+/// How many bytes of payload, or of padding, a file has before this position.
+pub(super) fn payload_before(position: usize) -> usize {
+    position / BLOCK * PAYLOAD + (position % BLOCK).saturating_sub(HEADER)
+}
+
 /// How much of the file a part of a payload spans, with the headers of the blocks that it runs into.
 pub(super) fn span(position: u64, len: usize) -> usize {
     len + len.saturating_sub(BLOCK - position as usize % BLOCK).div_ceil(PAYLOAD) * HEADER

@@ -47,6 +47,12 @@ impl Spot {
         start..start + frame::span(start, len) as u64
     }
 
+    /// Where a later spot of the same file lies in what is read from here.
+    pub fn distance_to(self, later: Self) -> Option<usize> {
+        let [from, to] = [self, later].map(|spot| frame::payload_before(spot.position.get() as usize));
+        to.checked_sub(from).filter(|_| self.file == later.file)
+    }
+
     pub fn read(self, file: &dyn File, len: usize) -> io::Result<Vec<u8>> {
         frame::read_payload(file, self.position.get().into(), len)
     }

@@ -12,7 +12,7 @@ const POINT: usize = 28;
 
 /// A place between two batches.
 #[derive(Clone, Copy)]
-pub(super) struct Point {
+pub(crate) struct Point {
     /// Where the batches before it end.
     pub offset: Offset,
     pub position: u64,

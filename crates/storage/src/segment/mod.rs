@@ -6,6 +6,7 @@
 
 mod holes;
 mod index;
+mod pointed;
 mod remains;
 mod scan;
 
@@ -17,7 +18,7 @@ use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold
 use shoal_disk::Disk;
 
 pub(crate) use self::holes::make_holes;
-use self::index::Point;
+pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
 use crate::journal::{SharedFile, Spot};

@@ -10,11 +10,18 @@ use shoal_base::{Batch, BatchHeader, Offset, Threshold, crc32c, threshold};
 use shoal_disk::{BLOCK, Disk, File};
 
 use super::index::{self, Point};
+use super::pointed::Pointed;
 use super::{POINTED, POINTER, SEAL, Segment, seal};
 use crate::journal::{SharedFile, Spot};
 
 pub(crate) const READ_AHEAD: Threshold<usize> =
-    threshold!("storage: bytes that a scan reads ahead", 128 << 10, 128);
+    threshold!("storage: bytes that a scan reads ahead", 256 << 10, 128);
+/// Where pointers lie, a few bytes stand for many.
+const LEAST_READ: usize = 4 << 10;
+/// Before the first batch that is wanted.
+const SEEKING_READ: usize = 16 << 10;
+/// Of batches in shared files. Whatever waits at the device, the journal waits behind.
+const MOST_ANNOUNCED: usize = 1 << 20;
 
 /// After so many bytes without a header, a search goes on at points of the index, which may pass sound batches.
 const LONGEST_SEARCH: u64 = 16 << 20;
@@ -95,6 +102,17 @@ struct Entry {
 }
 
 impl Entry {
+    /// The one that `bytes` start with, which lie at this position.
+    fn read(mut bytes: &[u8], segment: &Segment, position: u64) -> Option<Self> {
+        let stored = bytes.try_get_u32_le().ok()?;
+        let header = BatchHeader::read(bytes).ok()?;
+        let expected = seal(segment.file, position, bytes);
+        let (base, end, size) = (header.base_offset(), header.end_offset(), header.size());
+        let entry =
+            Self { base, end, max_timestamp: header.max_timestamp(), size, is_pointer: stored != expected };
+        (stored == expected || stored == !expected).then_some(entry)
+    }
+
     /// In the segment's own file.
     fn len(self) -> usize {
         if self.is_pointer { POINTER } else { SEAL + self.size }
@@ -116,11 +134,29 @@ pub(crate) struct Scan<'a> {
     ahead: Bytes,
     /// The disk has refused a read. It may take seconds to refuse another, so no further block is read ahead.
     is_wary: bool,
+    /// The bytes of the entries since the last pointer.
+    since_pointer: usize,
+    pointed: Pointed,
+    /// How many more bytes of batches are wanted. The first batch may be larger.
+    room: usize,
+    has_found_any: bool,
+    unfit_bytes: Option<usize>,
 }
 
 impl<'a> Scan<'a> {
     /// Starts shortly before the first batch that ends after `from` and is as late as `min_timestamp`.
     pub fn new(
+        disk: &'a dyn Disk,
+        segment: Segment,
+        from: Offset,
+        min_timestamp: i64,
+    ) -> Result<Self, ScanError> {
+        Self::at(None, disk, segment, from, min_timestamp)
+    }
+
+    /// The same, without a search if an earlier scan has given the [point](Self::point) just before that batch.
+    pub fn at(
+        point: Option<Point>,
         disk: &'a dyn Disk,
         segment: Segment,
         from: Offset,
@@ -133,10 +169,12 @@ impl<'a> Scan<'a> {
         let file = disk.open_existing(&segment.file.log_name()).map_err(trouble)?;
         file.stop_reading_ahead();
         let file_size = file.size().map_err(trouble)?.min(segment.size);
-        let Point { offset, position, .. } = index::search(disk, &segment, |point| {
+        let fits = |point: Point| {
             let passes_nothing_wanted = point.offset <= from || point.max_timestamp < min_timestamp;
             passes_nothing_wanted && point.offset <= segment.end && point.position <= file_size
-        });
+        };
+        let Point { offset, position, .. } =
+            point.filter(|&point| fits(point)).unwrap_or_else(|| index::search(disk, &segment, fits));
         Ok(Self {
             disk,
             from,
@@ -148,7 +186,27 @@ impl<'a> Scan<'a> {
             position,
             ahead: Bytes::new(),
             is_wary: false,
+            since_pointer: 0,
+            pointed: Pointed::default(),
+            room: usize::MAX,
+            has_found_any: false,
+            unfit_bytes: None,
         })
+    }
+
+    /// It ends before the batch that would bring those from here on past this size, unless that is the first.
+    pub fn limit(&mut self, max_bytes: usize) {
+        (self.room, self.has_found_any) = (max_bytes, false);
+    }
+
+    /// The size of the next batch, if the limit has ended the scan.
+    pub fn unfit_bytes(&self) -> Option<usize> {
+        self.unfit_bytes
+    }
+
+    /// Just behind the batch that it has last given.
+    pub fn point(&self) -> Point {
+        Point { offset: self.offset, position: self.position, max_timestamp: i64::MAX }
     }
 
     pub fn offset(&self) -> Offset {
@@ -171,8 +229,8 @@ impl<'a> Scan<'a> {
 
     /// Tells where each batch that is in a shared file lies, and its size, without reading it. It stops at damage.
     pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) {
-        let mut pass = |scan: &Self, size| {
-            visit(scan.spot()?, size);
+        let mut pass = |scan: &mut Self, size| {
+            visit(spot_of(&scan.ahead).ok_or(Fault::Bad)?, size);
             Ok(None)
         };
         while let Ok(Some(_)) = self.next_with(&mut pass) {}
@@ -180,7 +238,7 @@ impl<'a> Scan<'a> {
 
     fn next_with(
         &mut self,
-        mut follow: impl FnMut(&Self, usize) -> Result<Option<Batch>, Fault>,
+        mut follow: impl FnMut(&mut Self, usize) -> Result<Option<Batch>, Fault>,
     ) -> Result<Option<Batch>, Fault> {
         while self.offset < self.segment.end {
             let entry = self.entry()?;
@@ -190,10 +248,17 @@ impl<'a> Scan<'a> {
                 break;
             }
             let is_wanted = entry.end > self.from && entry.max_timestamp >= self.min_timestamp;
+            if is_wanted && self.has_found_any && entry.size > self.room {
+                self.unfit_bytes = Some(entry.size);
+                break;
+            }
             let batch =
                 self.body(entry, |scan, size| if is_wanted { follow(scan, size) } else { Ok(None) })?;
             self.advance(entry.len() as u64);
             self.offset = entry.end;
+            self.has_found_any |= is_wanted;
+            self.room = self.room.saturating_sub(if is_wanted { entry.size } else { 0 });
+            self.since_pointer = if entry.is_pointer { 0 } else { self.since_pointer + entry.len() };
             if batch.is_some() {
                 return Ok(batch);
             }
@@ -263,22 +328,16 @@ impl<'a> Scan<'a> {
     /// Reads the header that comes next.
     fn entry(&mut self) -> Result<Entry, Fault> {
         self.fill(SEAL + BatchHeader::SIZE)?;
-        let mut rest = &self.ahead[..];
-        let stored = rest.get_u32_le();
-        let header = BatchHeader::read(rest).map_err(|_| Fault::Bad)?;
-        let expected = seal(self.segment.file, self.position, rest);
-        if (stored != expected && stored != !expected) || header.base_offset() < self.offset {
-            return Err(Fault::Bad);
-        }
-        let (base, end, size) = (header.base_offset(), header.end_offset(), header.size());
-        Ok(Entry { base, end, max_timestamp: header.max_timestamp(), size, is_pointer: stored != expected })
+        Entry::read(&self.ahead, &self.segment, self.position)
+            .filter(|it| it.base >= self.offset)
+            .ok_or(Fault::Bad)
     }
 
     /// Verifies what follows that header.
     fn body(
         &mut self,
         entry: Entry,
-        follow: impl FnOnce(&Self, usize) -> Result<Option<Batch>, Fault>,
+        follow: impl FnOnce(&mut Self, usize) -> Result<Option<Batch>, Fault>,
     ) -> Result<Option<Batch>, Fault> {
         if entry.end > self.segment.end {
             return Err(Fault::Bad);
@@ -294,18 +353,38 @@ impl<'a> Scan<'a> {
         follow(self, entry.size)
     }
 
-    /// Of the pointer that comes next.
-    fn spot(&self) -> Result<Spot, Fault> {
-        let mut rest = &self.ahead[SEAL + BatchHeader::SIZE..];
-        let (file, position) = (SharedFile(rest.get_u32_le()), NonZeroU32::new(rest.get_u32_le()));
-        Ok(Spot { file, position: position.ok_or(Fault::Bad)? })
+    fn follow_pointer(&mut self, size: usize) -> Result<Batch, Fault> {
+        let (header, spot) =
+            (&self.ahead[SEAL..][..BatchHeader::SIZE], spot_of(&self.ahead).ok_or(Fault::Bad)?);
+        let (segment, room) = (&self.segment, self.room.min(MOST_ANNOUNCED).saturating_sub(size));
+        let pointers = self.ahead.chunks_exact(POINTER).zip((self.position..).step_by(POINTER)).skip(1);
+        let later = pointers.scan(if self.is_wary { 0 } else { room }, |room, (bytes, position)| {
+            let entry =
+                Entry::read(bytes, segment, position).filter(|it| it.is_pointer && it.end <= segment.end)?;
+            *room = room.checked_sub(entry.size)?;
+            Some((spot_of(bytes)?, entry.size))
+        });
+        let mut bytes = match self.pointed.read(self.disk, (spot, size), later.clone()).map_err(Fault::from) {
+            // A bad block further on says nothing of this batch.
+            Err(Fault::Bad | Fault::Refused(_)) if later.clone().next().is_some() => {
+                self.is_wary = true;
+                return self.follow_pointer(size);
+            }
+            read => read?,
+        };
+        Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or(Fault::Bad)
     }
 
-    fn follow_pointer(&self, size: usize) -> Result<Batch, Fault> {
-        let (header, spot) = (&self.ahead[SEAL..][..BatchHeader::SIZE], self.spot()?);
-        let file = self.disk.open_existing(&spot.file.name())?;
-        let mut bytes = Bytes::from(spot.read(&*file, size)?);
-        Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or(Fault::Bad)
+    /// How much of the file, from the next entry on, is likely to be of use.
+    fn worth_reading(&self) -> usize {
+        let likely = match self.segment.shared {
+            _ if !self.has_found_any && (self.offset < self.from || self.min_timestamp > i64::MIN) => {
+                SEEKING_READ
+            }
+            Some(_) => self.room.min(2 * self.since_pointer),
+            None => self.room.saturating_add(self.room / 64 + SEAL + BatchHeader::SIZE),
+        };
+        likely.max(LEAST_READ).min(READ_AHEAD.get())
     }
 
     fn fill(&mut self, wanted: usize) -> Result<(), Fault> {
@@ -318,7 +397,7 @@ impl<'a> Scan<'a> {
         }
         if !self.is_wary {
             // Reading the next header too saves a small read before each large batch.
-            match self.read_up_to((wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left)) {
+            match self.read_up_to((wanted + SEAL + BatchHeader::SIZE).max(self.worth_reading()).min(left)) {
                 // A bad block further on says nothing of this batch.
                 Err(Fault::Bad | Fault::Refused(_)) => self.is_wary = true,
                 outcome => return outcome,
@@ -335,4 +414,9 @@ impl<'a> Scan<'a> {
         self.ahead = bytes.freeze();
         Ok(())
     }
+}
+
+fn spot_of(pointer: &[u8]) -> Option<Spot> {
+    let mut rest = &pointer[SEAL + BatchHeader::SIZE..];
+    Some(Spot { file: SharedFile(rest.get_u32_le()), position: NonZeroU32::new(rest.get_u32_le())? })
 }

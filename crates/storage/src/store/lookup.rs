@@ -1,9 +1,12 @@
 //! Finding batches: in the tail at once, or in a segment after a job has loaded them.
 
-use shoal_base::{Batch, Moment, Offset, PartitionId};
+use std::ops::Range;
+
+use shoal_base::{Batch, Batches, Moment, Offset, PartitionId};
 
 use super::{Notice, Store};
-use crate::reads::{Findings, Load, Want};
+use crate::log::Log;
+use crate::reads::{Findings, Load, Reader, Want};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
@@ -13,14 +16,121 @@ pub enum Lookup<T> {
     Damaged,
 }
 
+impl<T> Lookup<T> {
+    fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
+        match self {
+            Self::Found(found) => Lookup::Found(change(found)),
+            Self::Loading => Lookup::Loading,
+            Self::Damaged => Lookup::Damaged,
+        }
+    }
+}
+
+/// For whole batches that end after the start of `offsets`, and no later than its end.
+#[derive(Clone)]
+pub struct Query {
+    pub reader: Reader,
+    pub id: PartitionId,
+    pub offsets: Range<Offset>,
+    pub pick: Pick,
+}
+
+#[derive(Clone, Copy)]
+pub enum Pick {
+    /// The first, and as many more as are at hand and keep all within this size.
+    Bytes(usize),
+    /// Only the first with a record of this time or later.
+    AsLateAs(i64),
+}
+
+impl Pick {
+    fn time_and_bytes(self) -> (Option<i64>, usize) {
+        match self {
+            Self::Bytes(most) => (None, most),
+            Self::AsLateAs(time) => (Some(time), 0),
+        }
+    }
+}
+
+/// Batches that follow each other in a log. It is empty only if the log has none that were asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Span {
+    pub pieces: Vec<Batches>,
+    /// The size of the next batch, if that is known without reading it.
+    pub next_bytes: Option<usize>,
+}
+
+impl Span {
+    pub fn into_batches(self) -> impl Iterator<Item = Batch> {
+        self.pieces.into_iter().flat_map(Batches::split)
+    }
+
+    fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {
+        let (mut span, (time, mut room)) = (Self::default(), pick.time_and_bytes());
+        for piece in pieces.skip_while(|piece| Some(piece.first().max_timestamp()) < time) {
+            let piece = piece.ending_after(offsets.start);
+            room = room.max(if span.pieces.is_empty() { piece.first().size() } else { 0 });
+            let (fitting, next_bytes) = piece.cut(offsets.end, room);
+            room -= fitting.as_ref().map_or(0, |it| it.len());
+            span.pieces.extend(fitting);
+            if next_bytes.is_some() {
+                return Self { next_bytes, ..span };
+            }
+        }
+        span
+    }
+}
+
 impl Store {
     /// Counts the reads of segments, for clients, followers and the scrub alike.
     pub fn cold_reads(&self) -> u64 {
         self.reads.issued
     }
 
-    /// Whole batches that end after `from` and no later than `before`: at least one if there is any, and
-    /// otherwise no more than `max_bytes`.
+    pub fn look_up(&mut self, query: &Query) -> Lookup<Span> {
+        let Some(log) = self.logs.get(&query.id) else { return Lookup::Found(Span::default()) };
+        let (mut from, before) = (query.offsets.start.max(log.start()), query.offsets.end);
+        while let Some(want) = want_for(query, log, from) {
+            if is_damaged(log, want) {
+                return Lookup::Damaged;
+            }
+            let Some(chunk) = self.reads.buffer.read(want) else {
+                self.reads.ask(query.reader, want);
+                return Lookup::Loading;
+            };
+            let pieces = &chunk.pieces[chunk.pieces.partition_point(|piece| piece.end_offset() <= from)..];
+            if !pieces.is_empty() {
+                let span = Span::of(pieces.iter().cloned(), from..before, query.pick);
+                return Lookup::Found(Span { next_bytes: span.next_bytes.or(chunk.next_bytes), ..span });
+            }
+            from = chunk.until;
+        }
+        Lookup::Found(Span::of(
+            log.tail.ending_after(from).cloned().map(Batches::from),
+            from..before,
+            query.pick,
+        ))
+    }
+
+    /// Loads what a look-up is about to need, unless the disk has enough to do. Returns whether that is loaded or on its way.
+    pub fn load_ahead(&mut self, query: &Query) -> bool {
+        let Some(log) = self.logs.get(&query.id) else { return false };
+        match want_for(query, log, query.offsets.start.max(log.start())) {
+            Some(want) if self.reads.buffer.has(want) => true,
+            Some(want) if !is_damaged(log, want) && self.reads.have_room_to_spare(&self.limits) => {
+                self.reads.ask(query.reader, want);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Its loads that have not begun are dropped, without a notice.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        self.reads.give_up(reader);
+    }
+
+    /// A look-up of the broker's own, batch by batch.
     pub fn read(
         &mut self,
         id: PartitionId,
@@ -40,58 +150,18 @@ impl Store {
         max_bytes: usize,
         overhead: usize,
     ) -> Lookup<Vec<Batch>> {
-        self.look_up(id, from, before, None, |batches| {
-            let mut bytes = 0;
-            let fitting = batches.take_while(|batch| {
-                let is_first = bytes == 0;
-                bytes += batch.len() + overhead;
-                is_first || bytes <= max_bytes
-            });
-            fitting.cloned().collect()
-        })
-    }
-
-    /// The first batch that ends no later than `before` and has a record as late as `unix_ms`.
-    pub fn find_time(&mut self, id: PartitionId, unix_ms: i64, before: Offset) -> Lookup<Option<Batch>> {
-        self.look_up(id, 0, before, Some(unix_ms), |batches| {
-            batches.filter(|batch| batch.header().max_timestamp() >= unix_ms).take(1).last().cloned()
-        })
-    }
-
-    /// Lets `pick` choose from the first stretch in memory that can hold the answer.
-    fn look_up<T: Default>(
-        &mut self,
-        id: PartitionId,
-        from: Offset,
-        before: Offset,
-        time: Option<i64>,
-        pick: impl FnOnce(&mut dyn Iterator<Item = &Batch>) -> T,
-    ) -> Lookup<T> {
-        let Some(log) = self.logs.get(&id) else { return Lookup::Found(T::default()) };
-        let is_visible = |batch: &&Batch| batch.header().end_offset() <= before;
-        let mut from = from.max(log.start());
-        while from < log.tail.from().min(before) {
-            let later = &log.segments()[log.segments().partition_point(|segment| segment.end <= from)..];
-            let segment = later.iter().find(|segment| time.is_none_or(|time| segment.max_timestamp >= time));
-            let Some(segment) = segment.filter(|segment| segment.base < log.tail.from().min(before)) else {
-                break;
-            };
-            let segment = segment.up_to(log.tail.from());
-            if log.damage_at(from.max(segment.base)).is_some() {
-                return Lookup::Damaged;
-            }
-            let want = Want { segment, from, time };
-            let Some(chunk) = self.reads.find(want) else {
-                self.reads.ask(want);
-                return Lookup::Loading;
-            };
-            let passed = chunk.batches.partition_point(|batch| batch.header().end_offset() <= from);
-            if passed < chunk.batches.len() {
-                return Lookup::Found(pick(&mut chunk.batches[passed..].iter().take_while(is_visible)));
-            }
-            from = chunk.until;
+        let mut bytes = 0;
+        let fits = |batch: &Batch| {
+            let is_first = bytes == 0;
+            bytes += batch.len() + overhead;
+            batch.header().end_offset() <= before && (is_first || bytes <= max_bytes)
+        };
+        // A span would take a handle of each batch that fits without the overhead.
+        if let Some(log) = self.logs.get(&id).filter(|log| log.tail.from() <= from) {
+            return Lookup::Found(log.tail.ending_after(from).cloned().take_while(fits).collect());
         }
-        Lookup::Found(pick(&mut log.tail.ending_after(from).take_while(is_visible)))
+        let query = Query { reader: Reader::Broker, id, offsets: from..before, pick: Pick::Bytes(max_bytes) };
+        self.look_up(&query).map(|span| span.into_batches().take_while(fits).collect())
     }
 
     pub(super) fn finish_load(&mut self, now: Moment, load: Load) {
@@ -106,4 +176,19 @@ impl Store {
         sound.iter().for_each(|offsets| self.scrub.note_sound(file.partition, offsets));
         self.notices.push_back(Notice::Loaded(file.partition));
     }
+}
+
+/// Of the first segment from this offset on that can hold the answer. `None` if only the tail can.
+fn want_for(query: &Query, log: &Log, from: Offset) -> Option<Want> {
+    let ((time, max_bytes), before) = (query.pick.time_and_bytes(), query.offsets.end.min(log.tail.from()));
+    if from >= before {
+        return None;
+    }
+    let later = &log.segments()[log.segments().partition_point(|segment| segment.end <= from)..];
+    let segment = later.iter().find(|segment| Some(segment.max_timestamp) >= time)?.up_to(log.tail.from());
+    (segment.base < before).then_some(Want { segment, from, before, time, max_bytes })
+}
+
+fn is_damaged(log: &Log, want: Want) -> bool {
+    log.damage_at(want.from.max(want.segment.base)).is_some()
 }

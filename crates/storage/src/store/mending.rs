@@ -13,7 +13,7 @@ use crate::background::Garbage;
 use crate::change::Stored;
 use crate::log::{Compacted, Generation, Log, Provenance};
 use crate::mend::{Patch, Slice};
-use crate::reads::Want;
+use crate::reads::{Reader, Want};
 use crate::segment::{FileId, Flaw, Segment};
 use crate::trouble::Trouble;
 
@@ -275,7 +275,7 @@ impl Store {
         let log = &self.logs[&id];
         let Some(damage) = log.damage_at(from) else { return };
         let segment = log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
-        self.reads.insist(Want { segment: segment.up_to(damage.end), from, time: None });
+        self.reads.ask(Reader::Broker, Want::all_from(segment.up_to(damage.end), from));
     }
 
     pub(super) fn mending_deadline(&self) -> Option<Moment> {

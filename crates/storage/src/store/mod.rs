@@ -28,7 +28,7 @@ use shoal_disk::Disk;
 
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
-pub use self::lookup::Lookup;
+pub use self::lookup::{Lookup, Pick, Query, Span};
 use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;

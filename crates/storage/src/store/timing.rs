@@ -6,7 +6,7 @@ use shoal_base::{JobTimer, Moment, Stall, Work, mark};
 
 use super::Store;
 use crate::job::{self, Job, Lane};
-use crate::reads::Want;
+use crate::reads::{Reader, Want};
 
 /// A probe writes one block, as the smallest write of the journal does.
 const PROMPT_PROBE: Duration = Work::Journal.allowance();
@@ -141,14 +141,14 @@ impl Store {
             let (start, in_memory_from) = (log.start(), log.tail.from());
             let wants = log.segments().iter().map(move |&(mut segment)| {
                 segment.end = segment.end.min(in_memory_from);
-                Want { segment, from: segment.base.max(start), time: None }
+                Want::all_from(segment, segment.base.max(start))
             });
             wants.filter(|want| want.from < want.segment.end)
         });
         self.timers.read_probes += 1;
         let turn = self.timers.read_probes % on_disk.clone().count().max(1);
         match on_disk.clone().nth(turn) {
-            Some(want) => self.reads.ask(want),
+            Some(want) => self.reads.ask(Reader::Broker, want),
             None => self.timers.reads.forgive(),
         }
     }

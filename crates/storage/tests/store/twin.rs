@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Sequence};
-use shoal_storage::{Lookup, PastProducers, SequenceCheck, Ticket};
+use shoal_storage::{Lookup, PastProducers, Pick, Query, Reader, SequenceCheck, Ticket};
 
 use crate::rig::{LANES, Rig, keep_all, partition};
 
@@ -151,9 +151,15 @@ impl Script {
             other => assert_eq!(other, Lookup::Loading),
         }
         let time = self.rng.random_range(7..=10) * 100;
-        match rig.store.find_time(id, time, before) {
+        match rig.store.look_up(&Query {
+            reader: Reader::Client(0),
+            id,
+            offsets: 0..before,
+            pick: Pick::AsLateAs(time),
+        }) {
             Lookup::Found(found) => {
-                assert_eq!(found.as_ref(), visible().find(|batch| batch.header().max_timestamp() >= time))
+                let wanted = visible().find(|batch| batch.header().max_timestamp() >= time).cloned();
+                assert_eq!(Vec::from_iter(found.into_batches()), Vec::from_iter(wanted))
             }
             other => assert_eq!(other, Lookup::Loading),
         }

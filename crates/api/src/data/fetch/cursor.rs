@@ -1,13 +1,15 @@
 //! Where one consumer stands in one partition, and what it is to be told about it.
 
 use std::mem;
+use std::task::Poll;
 
-use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+use shoal_base::{Batches, Moment, Now, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::{Arrival, Lease, Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Isolation, Lease, Offsets, Pick, Read, Reader, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
+use super::budget::Budget;
 use super::{Place, Watch};
 use crate::data::leadership::leading_in;
 use crate::failure::code_of;
@@ -30,6 +32,8 @@ pub(super) struct Cursor {
     pub marked: bool,
     /// Its position among the parts of the waiting fetch.
     pub part: Option<usize>,
+    /// The disk has been asked for its next records.
+    is_read_ahead: bool,
 }
 
 /// An offset past the end of our log is wrong, unless it came from a newer leader that we have not heard
@@ -44,11 +48,16 @@ enum Doubt {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Bounds {
     pub start: Offset,
+    pub last_stable: Offset,
     pub high_watermark: Offset,
 }
 
 impl Bounds {
-    const UNKNOWN: Self = Self { start: -1, high_watermark: -1 };
+    const UNKNOWN: Self = Self { start: -1, last_stable: -1, high_watermark: -1 };
+
+    pub fn without_end(self) -> Self {
+        Self { start: self.start, ..Self::UNKNOWN }
+    }
 }
 
 /// One partition's part of a response. It grows while the fetch waits, so nothing is read twice.
@@ -57,11 +66,13 @@ pub(super) struct Part {
     pub error: Option<ErrorCode>,
     pub bounds: Bounds,
     /// Only the last can be one that compaction has emptied. It then brings the consumer to the end of a gap.
-    pub batches: Vec<Batch>,
+    pub batches: Vec<Batches>,
     /// Of the batches that have records.
     pub bytes: usize,
     /// Of those that have none, sent or not.
     passed_bytes: usize,
+    /// The size of the batch that comes next, if that is known.
+    next_bytes: Option<usize>,
     pub expecting: Option<Expecting>,
 }
 
@@ -81,6 +92,7 @@ impl Part {
             batches: Vec::new(),
             bytes: 0,
             passed_bytes: 0,
+            next_bytes: None,
             expecting: None,
         }
     }
@@ -95,35 +107,31 @@ impl Part {
     }
 
     /// Some clients stumble over a batch without records, so none is sent that a later one makes needless.
-    fn extend(&mut self, mut batches: Vec<Batch>) {
-        self.passed_bytes += batches.iter().filter(|it| is_emptied(it)).map(|it| it.len()).sum::<usize>();
-        self.batches.pop_if(|last| is_emptied(last));
-        let last = batches.pop();
-        batches.retain(|batch| !is_emptied(batch));
-        batches.extend(last);
-        match self.batches.is_empty() {
-            true => self.batches = batches,
-            false => self.batches.extend(batches),
+    fn push(&mut self, piece: Batches, budget: &mut Budget) {
+        if piece.has_records() {
+            self.bytes += piece.len();
+            budget.add(&piece);
+        } else {
+            self.passed_bytes += piece.len();
         }
+        self.batches.pop_if(|last| !last.has_records());
+        self.batches.push(piece);
     }
 
-    fn fail(&mut self, error: ErrorCode, quota: &mut Quota) {
-        quota.bytes -= self.bytes;
+    fn fail(&mut self, error: ErrorCode, budget: &mut Budget) {
+        budget.bytes -= self.bytes;
         *self = Self { error: Some(error), ..Self::new(self.cursor) };
     }
 }
 
-fn is_emptied(batch: &Batch) -> bool {
-    batch.header().record_count() == 0
-}
-
-/// The size of a whole response.
-pub(super) struct Quota {
-    pub min_bytes: usize,
-    pub max_bytes: usize,
-    pub bytes: usize,
+/// What one fetch may be given.
+pub(super) struct Terms {
+    pub budget: Budget,
+    pub isolation: Isolation,
     /// The client is over its `consumer_byte_rate`, and gets no records at all.
     pub is_throttled: bool,
+    /// Whether it may ask the disk for more than it has already.
+    pub may_load: bool,
     /// When the fetch arrived, which is what a leader's lease must cover.
     pub arrival: Arrival,
 }
@@ -132,8 +140,15 @@ pub(super) struct Quota {
 pub(super) enum Progress {
     /// No reason to answer early. A notice will mark the cursor when there is more.
     Waiting,
-    /// It has records for which there is no room.
+    /// It has as much as the client takes of one partition.
+    Filled,
+    /// It has records for which the response has no room.
     Crowded,
+    /// It has records on disk, which the response may have no room or time for.
+    Deferred,
+    Unconfirmed {
+        until: Moment,
+    },
     Failed,
 }
 
@@ -152,12 +167,13 @@ impl Cursor {
             told,
             marked: false,
             part: None,
+            is_read_ahead: false,
         }
     }
 
     pub fn seek(&mut self, asked: &FetchPartition) {
         if mem::replace(&mut self.offset, asked.fetch_offset) != asked.fetch_offset {
-            self.doubt = Doubt::None;
+            (self.doubt, self.is_read_ahead) = (Doubt::None, false);
         }
         self.epoch = asked.current_leader_epoch;
         self.max_bytes = asked.partition_max_bytes.max(0) as usize;
@@ -206,13 +222,14 @@ impl Cursor {
         rights: &Rights,
         watch: &mut Watch,
         part: &mut Part,
-        quota: &mut Quota,
+        terms: &mut Terms,
     ) -> Progress {
+        self.is_read_ahead |= part.expecting == Some(Expecting::ColdRead);
         (part.error, part.expecting) = (None, None);
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
-        allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
-            part.fail(error, quota);
+        allowed.and_then(|()| self.try_gather(now, replicas, watch, part, terms)).unwrap_or_else(|error| {
+            part.fail(error, &mut terms.budget);
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
@@ -227,10 +244,10 @@ impl Cursor {
         image: &Image,
         rights: &Rights,
         part: &mut Part,
-        quota: &mut Quota,
+        budget: &mut Budget,
     ) {
         if let Err(error) = rights.on_topic_key(image, Operation::Read, &self.topic) {
-            part.fail(error, quota);
+            part.fail(error, budget);
         }
     }
 
@@ -240,11 +257,12 @@ impl Cursor {
         replicas: &mut Replicas,
         watch: &mut Watch,
         part: &mut Part,
-        quota: &mut Quota,
+        terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
         let id = self.locate(replicas, watch)?;
         let leading = leading_in(replicas, id, self.epoch)?;
-        let (start, high_watermark, end) = (leading.log.start(), leading.high_watermark, leading.log.end());
+        let (offsets, end) = (Offsets::of(leading.log), leading.log.end());
+        let Offsets { start, last_stable, high_watermark, .. } = offsets;
         let must_compact_first = leading.log.must_compact_first(self.offset);
         let settled_start = replicas.settled_start(now, id);
         if self.offset < start {
@@ -255,19 +273,21 @@ impl Cursor {
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let misleading = self.offset >= high_watermark && !leading.is_settled();
-        part.bounds = Bounds {
-            start: settled_start.unwrap_or(-1),
-            high_watermark: if misleading { -1 } else { high_watermark },
-        };
+        let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
+        part.bounds = if misleading { bounds.without_end() } else { bounds };
         if self.offset > end {
             self.question_leadership(now, id, replicas, watch)?;
             part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
-        if self.offset < high_watermark && replicas.lease(now, id, quota.arrival) != Lease::Held {
-            return Err(ErrorCode::NotLeaderOrFollower);
+        if self.offset < high_watermark {
+            match replicas.lease(now, id, terms.arrival) {
+                Lease::Held => {}
+                Lease::Renewing { until } => return Ok(Progress::Unconfirmed { until }),
+                Lease::Lost => return Err(ErrorCode::NotLeaderOrFollower),
+            }
         }
-        self.read(id, high_watermark, replicas, part, quota)
+        self.read(id, offsets.end_for(terms.isolation), replicas, part, terms)
     }
 
     /// Topics may be deleted, and their names used again, while a session lasts.
@@ -310,41 +330,79 @@ impl Cursor {
     }
 
     fn read(
-        &self,
+        &mut self,
         id: PartitionId,
-        high_watermark: Offset,
+        end: Offset,
         replicas: &mut Replicas,
         part: &mut Part,
-        quota: &mut Quota,
+        terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
         loop {
-            let from = part.batches.last().map_or(self.offset, |last| last.header().end_offset());
-            if from >= high_watermark || (quota.bytes >= quota.min_bytes && part.has_records()) {
+            let (budget, was_asked_for) = (&terms.budget, mem::take(&mut self.is_read_ahead));
+            let from = part.batches.last().map_or(self.offset, Batches::end_offset);
+            if from >= end {
                 return Ok(Progress::Waiting);
             }
-            let left = quota.max_bytes.saturating_sub(quota.bytes);
-            if left == 0 && quota.bytes > 0 || quota.is_throttled {
-                return Ok(Progress::Crowded);
-            }
-            let room = left.min(self.max_bytes.saturating_sub(part.bytes));
-            // Passing over batches is work too, and the client's limits bound it.
-            if part.passed_bytes > room {
-                return Ok(Progress::Crowded);
-            }
-            let read = replicas.read(id, from, room).map_err(code_of)?;
-            part.expecting = read.is_none().then_some(Expecting::ColdRead);
-            let Some(batches) = read.filter(|batches| !batches.is_empty()) else {
-                return Ok(Progress::Waiting);
-            };
             // So that no batch is too large ever to be read, a partition's first may pass the partition's
             // limit, and a response's first the response's.
-            let bytes = batches.iter().filter(|it| !is_emptied(it)).map(|it| it.len()).sum::<usize>();
-            if quota.bytes > 0 && bytes > if part.has_records() { room } else { left } {
+            let (room, left) = (self.max_bytes.saturating_sub(part.bytes), budget.left());
+            let next_bytes = part.next_bytes.unwrap_or(1);
+            if part.has_records() && next_bytes > room {
+                return Ok(Progress::Filled);
+            }
+            // Passing over batches is work too, and the client's limits bound it.
+            if budget.bytes > 0 && next_bytes > left
+                || terms.is_throttled
+                || part.passed_bytes > room.min(left)
+            {
                 return Ok(Progress::Crowded);
             }
-            quota.bytes += bytes;
-            part.bytes += bytes;
-            part.extend(batches);
+            let expected = part.next_bytes.unwrap_or(budget.expected_bytes(room));
+            let may_load = was_asked_for || terms.may_load && budget.is_worth_loading(0, expected);
+            if !may_load && !replicas.log(id).is_some_and(|log| log.is_in_memory(from)) {
+                return Ok(Progress::Deferred);
+            }
+            let span = match replicas.read(self.read_of(id, from, room, terms)) {
+                Ok(Poll::Ready(span)) => span,
+                Ok(Poll::Pending) => {
+                    part.expecting = Some(Expecting::ColdRead);
+                    return Ok(Progress::Waiting);
+                }
+                // The next fetch begins at the damage.
+                Err(_) if part.has_records() => return Ok(Progress::Filled),
+                Err(refusal) => return Err(code_of(refusal)),
+            };
+            let Some(first_bytes) = span.pieces.first().map(|piece| piece.first().size()) else {
+                return Ok(Progress::Waiting);
+            };
+            if part.has_records() && first_bytes > room || budget.bytes > 0 && first_bytes > left {
+                part.next_bytes = Some(first_bytes);
+                continue;
+            }
+            part.next_bytes = span.next_bytes;
+            span.pieces.into_iter().for_each(|piece| part.push(piece, &mut terms.budget));
         }
+    }
+
+    /// Has the disk begin with its records, if they are likely to fit behind so many bytes. Returns how many it adds to those.
+    pub fn read_ahead(
+        &mut self,
+        replicas: &mut Replicas,
+        rights: &Rights,
+        terms: &Terms,
+        coming: usize,
+    ) -> usize {
+        let expected = terms.budget.expected_bytes(self.max_bytes);
+        if let Some(id) = self.id.filter(|_| !self.is_read_ahead && self.part.is_none()) {
+            self.is_read_ahead = terms.budget.is_worth_loading(coming, expected)
+                && rights.on_topic_key(replicas.image(), Operation::Read, &self.topic).is_ok()
+                && replicas.read_ahead(self.read_of(id, self.offset, self.max_bytes, terms));
+        }
+        if self.is_read_ahead || self.part.is_some() { expected } else { 0 }
+    }
+
+    fn read_of(&self, id: PartitionId, from: Offset, room: usize, terms: &Terms) -> Read {
+        let (reader, pick) = (Reader::Client(self.place.0.0), Pick::Bytes(terms.budget.read_bytes(room)));
+        Read { reader, id, from, isolation: terms.isolation, pick }
     }
 }

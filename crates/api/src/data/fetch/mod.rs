@@ -6,6 +6,7 @@
 //! sessions need no eviction policy, and no client can touch another's. A fetch without a session gets
 //! one that lasts until it is answered.
 
+mod budget;
 mod cursor;
 mod kafka_go;
 mod nudge;
@@ -19,15 +20,18 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Delta, Image, QuotaKey};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Reader, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
+use self::budget::{Budget, LargeResponses};
+use self::cursor::Terms;
 use self::nudge::Nudges;
 use self::session::{Poll, Session, cursor_bytes};
 use self::short_polls::ShortPolls;
+use super::isolation_of;
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
@@ -41,8 +45,6 @@ const MAX_GATHERED_BYTES: usize = 64 << 20;
 /// One write or one moment can end thousands of waits. A poll goes through this many bytes of cursors and
 /// responses, and leaves the other fetches for the next.
 const BYTES_A_POLL: Threshold<usize> = threshold!("api: bytes of fetches in one poll", 32 << 20, 1);
-/// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
-const MAX_BYTES: Threshold<usize> = threshold!("api: bytes of a fetch", 2 << 20, 512);
 /// At most. Each run begins at another id, so that a session of the last is not taken for one of its own.
 const SESSIONS_BEFORE_A_WRAP: Threshold<u64> =
     threshold!("api: fetch sessions before their ids wrap", 1 << 31, 2);
@@ -68,6 +70,9 @@ pub(crate) struct Fetches {
     session_bytes: Shares<MAX_SESSION_BYTES>,
     /// The sum of [`Session::gathered_bytes`].
     gathered_bytes: usize,
+    large_responses: LargeResponses,
+    /// Connections that have closed since the last poll.
+    gone: Vec<ConnectionId>,
     last_session: i32,
     watch: Watch,
     woken: VecDeque<ConnectionId>,
@@ -81,17 +86,22 @@ pub(crate) struct Fetches {
 impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
+        fetches.large_responses.forget(connection);
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
         match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
-                let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let is_kafka_go = kafka_go::has_sent(&self, to.header.version);
-                let (incremental, arrival) = (self.session_epoch > 0, replicas.note_arrival());
-                let mut poll =
-                    Poll::new(to, incremental, arrival, due, self.min_bytes.max(1) as usize, max_bytes);
+                let terms = Terms {
+                    budget: Budget::new(self.min_bytes.max(1) as usize, self.max_bytes.max(0) as usize),
+                    isolation: isolation_of(self.isolation_level),
+                    is_throttled: false,
+                    may_load: true,
+                    arrival: replicas.note_arrival(),
+                };
+                let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
                 poll.wants_only_records = is_kafka_go;
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
@@ -128,6 +138,8 @@ impl Fetches {
             sessions: FxHashMap::default(),
             session_bytes: Shares::default(),
             gathered_bytes: 0,
+            large_responses: LargeResponses::default(),
+            gone: Vec::new(),
             last_session: i32::MAX - (seed % SESSIONS_BEFORE_A_WRAP.get()) as i32,
             watch: Watch::default(),
             woken: VecDeque::new(),
@@ -167,6 +179,12 @@ impl Fetches {
         }
     }
 
+    pub fn handle_gone(&mut self, connection: ConnectionId) {
+        self.forget(connection);
+        self.large_responses.forget(connection);
+        self.gone.push(connection);
+    }
+
     pub fn forget(&mut self, connection: ConnectionId) {
         if let Some(session) = self.sessions.remove(&connection) {
             self.session_bytes.change(session.account, session.kept_bytes(), 0);
@@ -176,6 +194,7 @@ impl Fetches {
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.gone.drain(..).for_each(|connection| replicas.forget_reader(Reader::Client(connection.0)));
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
         let are_nudges_due = self.nudges.poll(now.at);
         if are_nudges_due {
@@ -253,10 +272,11 @@ impl Fetches {
             self.forget(connection);
             return dropped_bytes;
         }
-        let marked_bytes = session.marked() * cursor_bytes(0);
+        let marked_bytes = session.unchecked() * cursor_bytes(0);
         let gathered_before = session.gathered_bytes();
         self.gathered_bytes -= gathered_before;
         let may_hold = MAX_GATHERED_BYTES.saturating_sub(self.gathered_bytes);
+        session.set_share(self.large_responses.share(now.at, self.gathered_bytes));
         let charge = |bytes| match connections.throttle(connection, QuotaKey::ConsumerByteRate) {
             Some(throttle) => connections.throttles.charge(now.at, &throttle, bytes),
             None => Duration::ZERO,
@@ -268,6 +288,7 @@ impl Fetches {
             return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
         };
         let response_bytes = frame.len();
+        self.large_responses.note(now.at, connection, response_bytes);
         connections.fetched_bytes += response_bytes as u64;
         connections.reply(to, frame);
         if session.id == NO_SESSION {

@@ -49,7 +49,7 @@ fn write_part(writer: &mut Writer, index: i32, part: &Part) {
     writer.i32(index);
     writer.error(part.error);
     writer.i64(part.bounds.high_watermark);
-    writer.i64(part.bounds.high_watermark); // the last stable offset, as there are no transactions
+    writer.i64(part.bounds.last_stable);
     if writer.version() >= 5 {
         writer.i64(part.bounds.start);
     }

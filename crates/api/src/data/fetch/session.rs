@@ -1,17 +1,17 @@
 //! One consumer's cursors, and the fetch of theirs that is waiting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Account, Frame, Moment, Now, mark};
-use shoal_replication::{Arrival, Refusal, Replicas, Waiter};
+use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
 use slab::Slab;
 use uuid::Uuid;
 
-use super::cursor::{Cursor, Part, Progress, Quota};
+use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
 use super::{NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
@@ -29,6 +29,11 @@ const EPOCH_WAIT: Duration = Duration::from_millis(100);
 /// How long a response that could go waits for the cold reads that it began. What they bring is kept only briefly, so a
 /// consumer that pauses between its fetches would never find it there.
 const COLD_READ_WAIT: Duration = Duration::from_secs(1);
+/// For how long such a response goes on beginning them.
+const FILLING: Duration = Duration::from_millis(50);
+/// While a fetch is held up, the disk may work for so many of its partitions, which are sought among the next few.
+const READS_AHEAD: usize = 5;
+const SOUGHT_AMONG: usize = 64;
 
 /// A response smaller than this costs both sides far more as a request than as bytes.
 const TRICKLE_BYTES: usize = 16 << 10;
@@ -56,7 +61,11 @@ pub(super) struct Session {
     bytes: usize,
     peak_bytes: usize,
     /// The cursors that may have something to say, longest waiting first. No other has.
-    marked: Vec<usize>,
+    marked: VecDeque<usize>,
+    /// So many at the back have yet to be checked for a lease.
+    unchecked: usize,
+    /// Those that the waiting fetch has had to pass over. They count as marked, and go first next time.
+    passed_over: Vec<usize>,
     poll: Option<Poll>,
     /// When it was last answered, if that was with a trickle of records.
     trickled_at: Option<Moment>,
@@ -73,13 +82,13 @@ pub(super) struct Poll {
     rests_until: Moment,
     due: Moment,
     alarm: Option<Moment>,
-    quota: Quota,
+    terms: Terms,
     /// Set once there is a reason not to wait for more.
     urgent: bool,
     /// Set once it can take no more records, so that cold reads are not worth waiting for either.
     is_full: bool,
-    /// The end of its wait for cold reads, once it has begun one.
-    reads_due: Option<Moment>,
+    /// When it began its first cold read.
+    loading_since: Option<Moment>,
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
     is_held_up: bool,
     /// Its client must not get a batch without records and nothing else, nor an answer that names no partition.
@@ -87,25 +96,17 @@ pub(super) struct Poll {
 }
 
 impl Poll {
-    pub fn new(
-        to: Responder,
-        incremental: bool,
-        arrival: Arrival,
-        due: Moment,
-        min_bytes: usize,
-        max_bytes: usize,
-    ) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrival };
+    pub fn new(to: Responder, incremental: bool, due: Moment, terms: Terms) -> Self {
         Self {
             to,
             incremental,
             rests_until: Moment::START,
             due,
             alarm: None,
-            quota,
+            terms,
             urgent: false,
             is_full: false,
-            reads_due: None,
+            loading_since: None,
             is_held_up: false,
             wants_only_records: false,
         }
@@ -114,16 +115,22 @@ impl Poll {
     /// Makes the fetch wait out its client's debt. One that may not wait so long is answered without records.
     pub fn throttle(&mut self, now: Moment, debt: Duration, bytes_a_second: u64) {
         let most = (bytes_a_second as f64 * QUOTA_A_RESPONSE.as_secs_f64()) as usize;
-        self.quota.max_bytes = self.quota.max_bytes.min(most);
+        self.terms.budget.max_bytes = self.terms.budget.max_bytes.min(most);
         self.rests_until = (now + debt).min(self.due.max(now + SHORTEST_THROTTLE));
-        self.quota.is_throttled = self.rests_until < now + debt;
+        self.terms.is_throttled = self.rests_until < now + debt;
         mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
     /// Until when it waits for a cold read, unless that time has passed. A wait for a lease takes nothing from it.
     fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
-        let until = *self.reads_due.get_or_insert(now + COLD_READ_WAIT);
+        let until = *self.loading_since.get_or_insert(now) + COLD_READ_WAIT;
         Some(until).filter(|&until| now < until && !self.is_full)
+    }
+
+    fn may_load(&self, now: Moment) -> bool {
+        let time =
+            if self.terms.budget.bytes < self.terms.budget.min_bytes { COLD_READ_WAIT } else { FILLING };
+        !self.is_full && !self.terms.is_throttled && self.loading_since.is_none_or(|since| now < since + time)
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
@@ -148,6 +155,8 @@ impl Session {
             bytes: 0,
             peak_bytes: 0,
             marked,
+            unchecked: 0,
+            passed_over: Vec::new(),
             poll: None,
             trickled_at: None,
             parts,
@@ -161,11 +170,12 @@ impl Session {
 
     /// The records that the waiting fetch holds.
     pub fn gathered_bytes(&self) -> usize {
-        self.poll.as_ref().map_or(0, |poll| poll.quota.bytes)
+        self.poll.as_ref().map_or(0, |poll| poll.terms.budget.bytes)
     }
 
-    pub fn marked(&self) -> usize {
-        self.marked.len()
+    /// How many cursors have been marked since its fetch last looked.
+    pub fn unchecked(&self) -> usize {
+        self.unchecked
     }
 
     /// Checks that an incremental fetch follows on from the last.
@@ -214,6 +224,7 @@ impl Session {
     pub fn begin(&mut self, poll: Poll, spacing: Duration) {
         let rests_until = self.trickled_at.map_or(Moment::START, |at| poll.due.min(at + spacing));
         self.poll = Some(Poll { rests_until: rests_until.max(poll.rests_until), ..poll });
+        self.unchecked = self.marked.len();
     }
 
     /// Whether this is the first news for a waiting fetch since it last looked.
@@ -222,13 +233,19 @@ impl Session {
         if mem::replace(&mut self.cursors[key].marked, true) {
             return was_held_up;
         }
-        self.marked.push(key);
+        self.marked.push_back(key);
+        self.unchecked += 1;
         was_held_up || self.poll.is_some() && self.marked.len() == 1
     }
 
     /// As `mark`. The cursor that asked may have gone or moved since.
     pub fn confirm(&mut self, key: usize, waiter: Waiter, outcome: Result<(), Refusal>) -> bool {
         self.cursors.get_mut(key).is_some_and(|cursor| cursor.confirm(waiter, outcome)) && self.mark(key)
+    }
+
+    /// The most that the waiting fetch may have of the broker's memory.
+    pub fn set_share(&mut self, bytes: usize) {
+        self.poll.iter_mut().for_each(|poll| poll.terms.budget.share = bytes);
     }
 
     /// Gathers from the marked cursors, and then either gives the response or sets an alarm. It does not go on
@@ -249,59 +266,30 @@ impl Session {
             return None;
         }
         // All wait, or a slow consumer would only ever get the partitions whose leases are kept up by writes.
-        let arrival = poll.quota.arrival;
-        let renewals = self
-            .marked
-            .iter()
-            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrival));
-        if let Some(until) = renewals.max() {
-            poll.is_held_up = true;
-            poll.set_alarm(Some(until), alarms);
-            return None;
-        }
-        let mut held_until = None;
-        self.marked.retain(|&key| {
-            if held_until.is_some() {
-                return true;
-            }
-            let cursor = &mut self.cursors[key];
-            let position = *cursor.part.get_or_insert_with(|| {
-                self.parts.push(Part::new(key));
-                self.parts.len() - 1
-            });
-            let part = &mut self.parts[position];
-            let progress = cursor.gather(now, replicas, &poll.to.rights, watch, part, &mut poll.quota);
-            // The first with records is sure of room, so those behind it wait while it loads.
-            if part.is_loading() && poll.quota.bytes == 0 {
-                held_until = poll.awaits_reads(now.at);
-            }
-            if part.error == Some(ErrorCode::UnknownLeaderEpoch) {
-                poll.due = poll.due.min(now.at + EPOCH_WAIT);
-            }
-            poll.is_full |= progress == Progress::Crowded;
-            poll.urgent |= progress != Progress::Waiting;
-            // One that found no room keeps its place, and so goes first next time.
-            cursor.marked = held_until.is_some() || progress == Progress::Crowded && !part.has_records();
-            cursor.marked
-        });
+        let arrival = poll.terms.arrival;
+        let unchecked = self.marked.range(self.marked.len() - self.unchecked..);
+        let renewals =
+            unchecked.filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrival));
+        let held_until = renewals.max().or_else(|| self.gather(now, replicas, watch));
+        let poll = self.poll.as_mut()?;
         poll.is_held_up = held_until.is_some();
-        poll.is_full |= poll.quota.bytes > may_hold;
-        poll.urgent |= poll.is_full;
-        if self.parts.iter().any(Part::is_loading)
-            && let Some(until) = poll.awaits_reads(now.at)
-        {
-            mark!("api: records wait for another partition's cold read", if poll.quota.bytes > 0);
-            poll.set_alarm(Some(until), alarms);
+        if poll.is_held_up {
+            mark!("api: records wait for another partition's cold read", if poll.terms.budget.bytes > 0);
+            poll.set_alarm(held_until, alarms);
+            self.read_ahead(now.at, replicas);
             return None;
         }
+        poll.urgent |= poll.terms.budget.bytes > may_hold;
 
         let mut until = poll.due;
-        if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting.is_some())
+        if now.at >= until
+            && poll.terms.budget.bytes == 0
+            && self.parts.iter().any(|part| part.expecting.is_some())
         {
             until = until + if self.parts.iter().any(Part::is_loading) { GRACE_FOR_A_DISK } else { GRACE };
         }
-        let alarm =
-            (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
+        let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now.at < until)
+            .then_some(until);
         poll.set_alarm(alarm, alarms);
         let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
@@ -309,12 +297,59 @@ impl Session {
                 replicas.image(),
                 &poll.to.rights,
                 part,
-                &mut poll.quota,
+                &mut poll.terms.budget,
             );
         }
-        self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
-        let frame = self.respond(&poll, charge(poll.quota.bytes), replicas);
+        self.trickled_at =
+            (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now.at);
+        let frame = self.respond(&poll, charge(poll.terms.budget.bytes), replicas);
         Some((poll.to, frame))
+    }
+
+    /// Takes the marked cursors in their order, so that the first with records is sure of room. If one waits for the
+    /// disk, returns until when those behind it wait too.
+    fn gather(&mut self, now: Now, replicas: &mut Replicas, watch: &mut Watch) -> Option<Moment> {
+        let poll = self.poll.as_mut()?;
+        self.unchecked = 0;
+        while let Some(&key) = self.marked.front() {
+            let cursor = &mut self.cursors[key];
+            let position = *cursor.part.get_or_insert_with(|| {
+                self.parts.push(Part::new(key));
+                self.parts.len() - 1
+            });
+            let part = &mut self.parts[position];
+            poll.terms.may_load = poll.may_load(now.at);
+            let progress = cursor.gather(now, replicas, &poll.to.rights, watch, part, &mut poll.terms);
+            if let Progress::Unconfirmed { until } = progress {
+                return Some(until);
+            }
+            if part.expecting == Some(Expecting::ColdRead)
+                && let Some(until) = poll.awaits_reads(now.at)
+            {
+                return Some(until);
+            }
+            if part.error == Some(ErrorCode::UnknownLeaderEpoch) {
+                poll.due = poll.due.min(now.at + EPOCH_WAIT);
+            }
+            poll.is_full |= progress == Progress::Crowded;
+            poll.urgent |= progress != Progress::Waiting
+                && (progress != Progress::Deferred || poll.terms.budget.bytes > 0);
+            cursor.marked = matches!(progress, Progress::Crowded | Progress::Deferred) && !part.has_records();
+            self.passed_over.extend(self.marked.pop_front().filter(|_| cursor.marked));
+        }
+        None
+    }
+
+    fn read_ahead(&mut self, now: Moment, replicas: &mut Replicas) {
+        let Some(poll) = self.poll.as_ref().filter(|poll| poll.may_load(now)) else { return };
+        let (mut coming, mut reads) = (0, 0);
+        for &key in self.marked.iter().take(SOUGHT_AMONG) {
+            let expected = self.cursors[key].read_ahead(replicas, &poll.to.rights, &poll.terms, coming);
+            (coming, reads) = (coming + expected, reads + usize::from(expected > 0));
+            if reads == READS_AHEAD {
+                return;
+            }
+        }
     }
 
     pub fn reads(&self, topic: &TopicKey) -> bool {
@@ -355,23 +390,24 @@ impl Session {
         let mut parts = mem::take(&mut self.parts);
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
-        self.marked.sort_by_key(|&key| self.cursors[key].part);
+        let is_filled_by_others = !self.passed_over.is_empty() && poll.terms.budget.bytes > 0;
+        self.marked.extend(self.passed_over.drain(..));
+        self.marked.make_contiguous().sort_by_key(|&key| self.cursors[key].part);
         // Clients want every partition of a full fetch named, unless the answer names none and tells them to pause.
-        let only_throttles = poll.quota.is_throttled
+        let only_throttles = poll.terms.is_throttled
             && throttle_time.as_millis() > 0
             && !poll.wants_only_records
             && parts.iter().all(|part| part.error.is_none());
-        let is_filled_by_others = poll.is_full && poll.quota.bytes > 0;
         parts.retain_mut(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
             // No records below a high watermark means that compaction took them, and some clients then skip ahead.
-            let is_put_off = cursor.is_put_off(part) && !is_filled_by_others;
+            let is_put_off = cursor.is_put_off(part) && (!is_filled_by_others || part.expecting.is_some());
             if only_throttles || is_put_off && poll.incremental {
                 return false;
             }
             if is_put_off {
-                part.bounds.high_watermark = -1;
+                part.bounds = part.bounds.without_end();
             }
             if poll.wants_only_records && !part.has_records() {
                 part.batches.clear();

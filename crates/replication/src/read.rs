@@ -1,0 +1,104 @@
+//! The one way in which records are read for a client: by fetches, look-ups by time, and coordinators that load.
+//!
+//! A read never blocks. It gives what is at hand, or says that it is pending, and is asked again on [`Notice::Readable`].
+//! So an empty answer always means that there is nothing, and never that it is too early.
+
+use std::task::Poll;
+
+use shoal_base::{Batches, Offset, PartitionId};
+use shoal_storage::{Log, Lookup, Pick, Query, Reader, Span};
+
+use crate::Replicas;
+#[cfg(doc)]
+use crate::notice::Notice;
+use crate::notice::Refusal;
+use crate::role::Role;
+
+/// What bounds the reads of one replica, in rising order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offsets {
+    pub start: Offset,
+    /// Records from here on are on this broker's disk.
+    pub local_start: Offset,
+    /// No record before this belongs to an open transaction.
+    pub last_stable: Offset,
+    pub high_watermark: Offset,
+}
+
+impl Offsets {
+    /// Every log is wholly local, and holds no transactions.
+    pub fn of(log: &Log) -> Self {
+        let (start, high_watermark) = (log.start(), log.committed());
+        Self { start, local_start: start, last_stable: high_watermark, high_watermark }
+    }
+
+    pub fn end_for(self, isolation: Isolation) -> Offset {
+        match isolation {
+            Isolation::ReadUncommitted => self.high_watermark,
+            Isolation::ReadCommitted => self.last_stable,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    ReadUncommitted,
+    ReadCommitted,
+}
+
+#[derive(Clone, Copy)]
+pub struct Read {
+    /// Readers share the disk evenly.
+    pub reader: Reader,
+    pub id: PartitionId,
+    pub from: Offset,
+    pub isolation: Isolation,
+    pub pick: Pick,
+}
+
+impl Read {
+    pub fn by_broker(id: PartitionId, from: Offset, max_bytes: usize) -> Self {
+        Self {
+            reader: Reader::Broker,
+            id,
+            from,
+            isolation: Isolation::ReadUncommitted,
+            pick: Pick::Bytes(max_bytes),
+        }
+    }
+}
+
+impl Replicas {
+    pub fn read(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
+        let query = self.query_for(read)?;
+        let mut span = match self.cx.store.look_up(&query) {
+            Lookup::Found(span) => span,
+            Lookup::Loading => return Ok(Poll::Pending),
+            Lookup::Damaged => return Err(Refusal::DiskTrouble),
+        };
+        if !self.cx.image.skips(read.id).is_empty() {
+            let mut batches = Vec::from_iter(span.pieces.drain(..).flat_map(Batches::split));
+            self.cx.hide_skipped(read.id, &mut batches);
+            span.pieces.extend(batches.into_iter().map(Batches::from));
+        }
+        if let Some(Role::Leader(leader)) = self.roles.get_mut(&read.id) {
+            leader.usage.count_read(span.pieces.iter().map(|piece| piece.len()).sum());
+        }
+        Ok(Poll::Ready(span))
+    }
+
+    /// Begins a read that is about to be asked for, if the disk has time. Returns whether it is under way or done.
+    pub fn read_ahead(&mut self, read: Read) -> bool {
+        self.query_for(read).is_ok_and(|query| self.cx.store.load_ahead(&query))
+    }
+
+    /// For a client that has gone.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        self.cx.store.forget_reader(reader);
+    }
+
+    fn query_for(&self, Read { reader, id, from, isolation, pick }: Read) -> Result<Query, Refusal> {
+        let end = Offsets::of(self.leading(id)?.log).end_for(isolation);
+        Ok(Query { reader, id, offsets: from..end, pick })
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads the batches that a scan's pointers lead to. They are scattered among those of other logs, so the disk is told of
+//! many at once, and neighbours are read together.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_base::mark;
+use shoal_disk::{Disk, File};
+
+use super::READ_AHEAD;
+use crate::journal::{SharedFile, Spot};
+
+/// A batch joins the read before it if the gap between them is at most this share of its size.
+const GAP_SHARE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Pointed {
+    open: Option<(SharedFile, Arc<dyn File>)>,
+    /// What the last read brought.
+    held: Option<(Spot, Bytes)>,
+    /// The disk has been told of so many of the next batches.
+    announced: usize,
+}
+
+impl Pointed {
+    /// The bytes are not verified. `later` has the spots and sizes that are likely to be asked for next.
+    pub fn read(
+        &mut self,
+        disk: &dyn Disk,
+        (spot, size): (Spot, usize),
+        later: impl Iterator<Item = (Spot, usize)> + Clone,
+    ) -> io::Result<Bytes> {
+        let was_announced = self.announced > 0;
+        self.announced = self.announced.saturating_sub(1);
+        if let Some((start, held)) = &self.held
+            && let Some(at) = start.distance_to(spot).filter(|at| at + size <= held.len())
+        {
+            mark!("storage: neighbours in a shared file are read together");
+            return Ok(held.slice(at..at + size));
+        }
+        let mut reads = merged([(spot, size)].into_iter().chain(later.clone())).peekable();
+        let (_, len) = reads.next().expect("there is the one that is asked for");
+        if !was_announced && reads.peek().is_some() {
+            self.announced = later.count();
+            for (spot, len) in [(spot, len)].into_iter().chain(reads) {
+                self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
+            }
+        }
+        let bytes = Bytes::from(spot.read(self.file(disk, spot)?, len)?);
+        Ok(self.held.insert((spot, bytes)).1.slice(..size))
+    }
+
+    fn file(&mut self, disk: &dyn Disk, spot: Spot) -> io::Result<&dyn File> {
+        let file = match self.open.take() {
+            Some((open, file)) if open == spot.file => file,
+            _ => disk.open_existing(&spot.file.name()).inspect(|file| file.stop_reading_ahead())?,
+        };
+        Ok(&*self.open.insert((spot.file, file)).1)
+    }
+}
+
+fn merged(batches: impl Iterator<Item = (Spot, usize)>) -> impl Iterator<Item = (Spot, usize)> {
+    let mut batches = batches.peekable();
+    std::iter::from_fn(move || {
+        let (start, mut len) = batches.next()?;
+        while let Some(&(spot, size)) = batches.peek()
+            && let Some(at) = start.distance_to(spot)
+            && (len..=len + size / GAP_SHARE).contains(&at)
+            && at + size <= READ_AHEAD.get()
+        {
+            len = at + size;
+            batches.next();
+        }
+        Some((start, len))
+    })
+}
