@@ -18,7 +18,7 @@ fn sixteen_consumers_of_one_backlog_share_the_disk_evenly() {
         let fetches = Rc::new(RefCell::new([0; 16]));
         let readers = Vec::from_iter((0..16).map(|number| {
             let (mut consumer, fetches) = (sim.consumer(&partition), Rc::clone(&fetches));
-            consumer.max_bytes = 1500;
+            consumer.max_bytes = 1;
             sim.spawn(async move |_| {
                 for step in (0..40).cycle() {
                     consumer.position = 40 * number as i64 + step;
