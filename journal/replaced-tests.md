@@ -783,6 +783,8 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | Not yet checked. |
 | `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | Not yet checked. |
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
+| `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | Not yet checked. |
+| `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
 
 ## What we learnt

@@ -153,10 +153,16 @@ impl Clients {
         Vec::new()
     }
 
-    /// Hands out the writes that are due, if they come to `least_calls`. `flush` does the rest.
-    pub fn lend_writers(&mut self, now: Moment, least_calls: usize) -> Vec<Loan<Connection>> {
+    /// Hands out the writes of `least_bytes` or more that are due, if they come to `least_calls`. `flush` does the rest.
+    pub fn lend_writers(
+        &mut self,
+        now: Moment,
+        least_bytes: usize,
+        least_calls: usize,
+    ) -> Vec<Loan<Connection>> {
         let task = |&id: &ConnectionId| {
-            Lend::ReadersAndWriters.task(id.0, None, self.scheduler.socket(id)?.bytes_to_write())
+            let bytes = self.scheduler.socket(id)?.bytes_to_write().filter(|&bytes| bytes >= least_bytes);
+            Lend::ReadersAndWriters.task(id.0, None, bytes)
         };
         let tasks = Vec::from_iter(self.unflushed.iter().filter_map(task));
         Loan::divide(now, &tasks, least_calls, |id| {

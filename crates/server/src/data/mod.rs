@@ -26,7 +26,7 @@ pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
 use self::parse_pool::ParsePool;
-use self::socket_threads::SocketThreads;
+use self::socket_threads::{LONG_WRITE_BYTES, SocketThreads};
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::events::{Mailbox, Reactor, Source};
@@ -208,10 +208,14 @@ impl DataLoop {
     }
 
     fn lend_writers(&mut self, now: Moment) {
+        if self.socket_threads.have_time() {
+            let loans = self.clients.lend_writers(now, LONG_WRITE_BYTES, 1);
+            self.lend(loans, DataMail::LentClients);
+        }
         let Some(least_calls) = self.least_calls(now) else { return };
         let loans = self.links.lend(now, Lend::ReadersAndWriters, least_calls);
         self.lend(loans, DataMail::LentLinks);
-        let loans = self.clients.lend_writers(now, least_calls);
+        let loans = self.clients.lend_writers(now, 0, least_calls);
         self.lend(loans, DataMail::LentClients);
     }
 

@@ -1,7 +1,7 @@
 //! Threads that read, parse, seal and write for a busy data thread, while it goes on deciding.
 //!
 //! The data thread lends them connections, and gets those back by mail. A hand-over costs a wake-up and up to a
-//! turn of delay, so a broker with time to spare lends nothing and has none of these threads.
+//! turn of delay, so a broker with time to spare lends only for long writes, behind which producers would wait.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex};
@@ -25,6 +25,7 @@ const LEAST_CALLS: usize = 8;
 const BUSY_CORES: f64 = 0.8;
 /// It is also busy while more clients than this wait, since one turn would not serve them all.
 const CROWD: usize = 64;
+pub const LONG_WRITE_BYTES: usize = 2 << 20;
 const WINDOW: Duration = Duration::from_millis(50);
 
 pub struct SocketThreads {
@@ -50,6 +51,10 @@ impl SocketThreads {
         let cpu = || clock::thread_cpu() + *self.lent_cpu.lock().expect("a panic ends the process");
         let is_busy = self.usage.is_busy(now, cpu) || waiting_clients > CROWD;
         (is_busy && !workers.are_behind()).then_some(LEAST_CALLS)
+    }
+
+    pub fn have_time(&self) -> bool {
+        self.workers.as_ref().is_some_and(|workers| !workers.are_behind())
     }
 
     /// The queue is bounded by the connections, since each is in at most one loan.

@@ -95,7 +95,7 @@ impl Broker {
         let (now, mut inputs, mut connected) = (clock::now(), Vec::new(), None);
         let mut due = std::mem::take(&mut self.loans);
         if self.helped {
-            self.loans.extend(self.clients.lend_writers(now.at, 1));
+            self.loans.extend(self.clients.lend_writers(now.at, 0, 1));
         }
         self.clients.flush(now.at);
         let deadline = earliest([Some(now.at + Duration::from_millis(1)), self.clients.scheduler.deadline()]);
