@@ -53,3 +53,11 @@ It does not encrypt; with certificates, [TLS is added](security.md). An eavesdro
 Every holder of the secret is trusted entirely. A TCP handshake is not tied to the address dialled,
 since a join address may be an alias: whoever controls the network can lead a connection to another
 member, or delay it, but cannot add to it.
+
+## Changing the secret
+
+Rolling a new secret stopped writes at the second broker. A broker now also accepts a second one, and the change takes three rolling restarts.
+
+Two restarts would do if a dialler offered a proof for each secret. But a datagram would then need two tags, or a table of who has which,
+and both change what is sent. With one key to sign and two to check, nothing on the wire changes. An acceptor goes on with whichever key the dialler
+proved, so a frame is still checked once. A datagram that fails the first key costs a second hash, and only during a change.

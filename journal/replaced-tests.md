@@ -785,6 +785,7 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | Not yet checked. |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | Not yet checked. |
+| The simulator's check of refusals | A retry that the leader compresses otherwise than its original, which has been deleted, cannot be told from other records. It may now fail as of unknown outcome, in a run that has changed a `compression.*` config. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
 
 ## Turns without pairs

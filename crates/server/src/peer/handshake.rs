@@ -201,18 +201,20 @@ impl Handshake {
         Ok(Step::More)
     }
 
+    /// The dialler's secret serves for the whole connection.
     fn hear_proof(&self, proof: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
-        let key = |purpose| self.secret.derive(purpose, &self.greetings);
         let (theirs, sending, receiving) = match self.side {
             Side::Dialler => ("acceptor's proof", "dialler's frames", "acceptor's frames"),
             Side::Acceptor => ("dialler's proof", "acceptor's frames", "dialler's frames"),
         };
-        let proven = key(theirs).verifies(&[], proof);
-        if let Side::Acceptor = self.side {
-            say.put_slice(&if proven { key("acceptor's proof").tag(&[]) } else { REJECTION });
-        }
-        if !proven {
+        let is_acceptor = matches!(self.side, Side::Acceptor);
+        let Some(proven) = self.secret.each().find(|it| it.derive(theirs, &self.greetings).verifies(&[], proof)) else {
+            say.extend(is_acceptor.then_some(REJECTION).iter().flatten());
             return Err(Failure::Secret);
+        };
+        let key = |purpose| proven.derive(purpose, &self.greetings);
+        if is_acceptor {
+            say.put_slice(&key("acceptor's proof").tag(&[]));
         }
         let both_willing = self.their_flags & WOULD_ENCRYPT != 0 && self.encryption != Encryption::Unable;
         let seals = match (self.encrypted, both_willing) {

@@ -7,35 +7,51 @@ pub type Tag = [u8; TAG_BYTES];
 
 /// A key. The words that it was made from are not kept, and it prints as nothing.
 #[derive(Clone)]
-pub struct Secret([u8; 32]);
+pub struct Secret {
+    key: Key,
+    /// While the cluster changes its secret, tags that were made with this one are right too.
+    accepted: Option<Key>,
+}
+
+type Key = [u8; 32];
 
 impl Secret {
     pub fn new(words: &[u8]) -> Self {
-        Self(blake3::derive_key("shoal 2027-01 cluster secret", words))
+        Self { key: blake3::derive_key("shoal 2027-01 cluster secret", words), accepted: None }
+    }
+
+    pub fn accepting(self, other: Option<Self>) -> Self {
+        Self { accepted: other.map(|it| it.key), ..self }
+    }
+
+    /// Each of its keys alone, and first the one that it signs with.
+    pub(super) fn each(&self) -> impl Iterator<Item = Self> {
+        [self.key].into_iter().chain(self.accepted).map(|key| Self { key, accepted: None })
     }
 
     /// A key for one purpose, which tells nothing about this one.
     pub(super) fn derive(&self, purpose: &str, context: &[u8]) -> Self {
-        Self(self.hash(&[purpose.as_bytes(), &[0], context]))
+        let derive = |key| hash(&key, &[purpose.as_bytes(), &[0], context]);
+        Self { key: derive(self.key), accepted: self.accepted.map(derive) }
     }
 
     /// Only the joined bytes count, so at most one part may vary in length.
     pub(super) fn tag(&self, parts: &[&[u8]]) -> Tag {
-        *self.hash(parts).first_chunk().expect("a tag is shorter than a hash")
+        *hash(&self.key, parts).first_chunk().expect("a tag is shorter than a hash")
     }
 
     /// Takes the same time wherever the tag is wrong.
     pub(super) fn verifies(&self, parts: &[&[u8]], tag: &[u8]) -> bool {
-        constant_time_eq::constant_time_eq(&self.tag(parts), tag)
+        self.each().any(|it| constant_time_eq::constant_time_eq(&it.tag(parts), tag))
     }
+}
 
-    fn hash(&self, parts: &[&[u8]]) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        for part in parts {
-            hasher.update(part);
-        }
-        hasher.finalize().into()
+fn hash(key: &Key, parts: &[&[u8]]) -> Key {
+    let mut hasher = blake3::Hasher::new_keyed(key);
+    for part in parts {
+        hasher.update(part);
     }
+    hasher.finalize().into()
 }
 
 impl fmt::Debug for Secret {

@@ -20,6 +20,9 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 // cluster of more than one machine. See journal/peer-authentication.md.
 /// Only from the environment, since anyone on the machine can read a command line.
 const SECRET: &str = "SHOAL_CLUSTER_SECRET";
+// This one gains a change of the secret without a failed write. It is unset because whoever has it is trusted too.
+// Set it only during such a change. See journal/peer-authentication.md.
+const ACCEPTED_SECRET: &str = "SHOAL_ACCEPTED_SECRET";
 // The password gains a first user, who can make the others; no gain was measured. It is unset because a
 // default would be known to all. Set it with --sasl, unless --super-users names another user. No journal
 // entry is about it; docs/security.md describes it.
@@ -274,9 +277,13 @@ fn start_logging(level: LevelFilter, format: LogFormat) -> WorkerGuard {
 }
 
 pub(super) fn secret() -> Option<Secret> {
-    let words = env::var_os(SECRET).filter(|words| !words.is_empty())?;
+    Some(secret_in(SECRET)?.accepting(secret_in(ACCEPTED_SECRET)))
+}
+
+fn secret_in(variable: &str) -> Option<Secret> {
+    let words = env::var_os(variable).filter(|words| !words.is_empty())?;
     if words.len() < SHORT_SECRET_BYTES {
-        tracing::warn!("{SECRET} is short enough to guess; make one with `openssl rand -hex 16`");
+        tracing::warn!("{variable} is short enough to guess; make one with `openssl rand -hex 16`");
     }
     Some(Secret::new(words.as_encoded_bytes()))
 }

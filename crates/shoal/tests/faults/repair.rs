@@ -17,6 +17,30 @@ fn a_rolling_restart_fails_no_write_of_a_client_with_stock_time_outs() {
 }
 
 #[test]
+fn the_secret_is_changed_broker_by_broker_and_the_old_one_is_then_refused() {
+    under_load(Setup::of(3), |cluster| {
+        let (old, new) = (cluster.secrets[0], "another one for the fault tests");
+        for secrets in [[old, new], [new, old], [new, ""]] {
+            cluster.secrets = secrets;
+            for broker in cluster.everyone() {
+                cluster.stop(broker);
+                cluster.start(&[broker]);
+                cluster.await_whole();
+            }
+        }
+        for broker in cluster.everyone() {
+            assert!(!cluster.log_of(broker).contains("SHOAL_CLUSTER_SECRET"));
+        }
+        cluster.stop(0);
+        cluster.secrets = [old, ""];
+        cluster.start(&[0]);
+        assert!(!cluster.await_exit(0).success() && cluster.log_of(0).contains("set SHOAL_CLUSTER_SECRET"));
+        cluster.secrets = [new, ""];
+        cluster.start(&[0]);
+    });
+}
+
+#[test]
 fn the_first_five_voters_die_for_good_and_every_partition_gets_three_copies_again() {
     under_load(Setup::of(12), |cluster| {
         assert!(cluster.shoal(0, &["settings", "set", "rebuild.after.ms=3000"]).status.success());

@@ -332,6 +332,8 @@ impl Sim {
         // From then on a broker may answer that it has evicted a producer.
         let limits_producers = changes.iter().any(|(name, _)| *name == "producer.state.max.bytes");
         self.world().checks.ledger.allows_evictions |= limits_producers;
+        let changes_compression = changes.iter().any(|(name, _)| name.starts_with("compression."));
+        self.world().checks.ledger.has_changed_compression |= changes_compression;
         for (name, value) in changes {
             self.world().checks.ledger.terms.ask_to_change(topic, name, value.clone());
         }

@@ -22,6 +22,8 @@ const JOIN_LIST: Broker = 3;
 pub struct Cluster {
     machines: Vec<Machine>,
     pub network: Network,
+    /// For the brokers that start from now on: their own, and the one that they also accept.
+    pub secrets: [&'static str; 2],
     pub(super) floating: Option<Floating>,
     pub(super) runtime: Runtime,
 }
@@ -50,6 +52,7 @@ impl Cluster {
         let mut cluster = Self {
             machines: (0..brokers).map(machine).collect(),
             network: Network::new(floating),
+            secrets: ["only for the fault tests", ""],
             floating,
             runtime: runtime::Builder::new_current_thread().enable_all().build().unwrap(),
         };
@@ -65,7 +68,7 @@ impl Cluster {
         let join: Vec<_> = (0..JOIN_LIST.min(self.machines.len() as Broker)).map(peer_address).collect();
         let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
         command.args([subcommand, "--join", &join.join(",")]);
-        command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
+        command.envs(["SHOAL_CLUSTER_SECRET", "SHOAL_ACCEPTED_SECRET"].into_iter().zip(self.secrets));
         command
     }
 

@@ -110,6 +110,8 @@ pub struct Ledger {
     writers: Vec<Writer>,
     /// Whether the brokers have been given too little memory to remember every producer.
     pub allows_evictions: bool,
+    /// Whether a codec or its level has been changed, so that a leader may compress a retry otherwise than its original.
+    pub has_changed_compression: bool,
     pub clocks: WallClocks,
 }
 
