@@ -236,6 +236,12 @@ impl NewBatch {
         self.set_max_timestamp(unix_ms);
     }
 
+    /// Undoes [`Self::set_log_append_time`].
+    pub fn set_create_time(&mut self, max_timestamp: i64) {
+        self.0[ATTRIBUTES + 1] &= !LOG_APPEND_TIME;
+        self.set_max_timestamp(max_timestamp);
+    }
+
     pub fn set_max_timestamp(&mut self, unix_ms: i64) {
         self.put(MAX_TIMESTAMP, &unix_ms.to_be_bytes());
         self.seal();

@@ -52,14 +52,22 @@ fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
 
 #[test]
 fn once_the_original_is_deleted_only_its_very_bytes_are_a_retry() {
+    for times in [["CreateTime"; 2], ["CreateTime", "LogAppendTime"], ["LogAppendTime", "CreateTime"]] {
+        retry_after_deletion(times);
+    }
+}
+
+fn retry_after_deletion([time_of_original, time_of_retry]: [&str; 2]) {
     let mut cluster = Cluster::with_limits(1, Limits::tiny);
-    let settings = ["retention.bytes", "segment.bytes"].map(|name| (name.into(), "4096".into()));
+    let settings = [("retention.bytes", "4096"), ("segment.bytes", "4096"), ("message.timestamp.type", time_of_original)];
+    let settings = settings.map(|(name, value)| (name.into(), value.into()));
     let config = Box::new(TopicConfig::parse(settings.into()).unwrap());
     cluster.commit([Record::TopicConfigured(partition(0).topic, config)]);
     assert_eq!(write(&mut cluster, 0, &pair(0, "a", 1, Codec::None)), Ok(0));
     (0..1000).for_each(|_| _ = cluster.write(0, &small()));
     cluster.wait(60_000);
     assert!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start() >= 2);
+    cluster.configure("message.timestamp.type", time_of_retry);
     let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
     assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())]);
 }

@@ -108,14 +108,15 @@ impl Leader {
     }
 }
 
+/// The original may have been given its broker's time or not, whatever the topic's config is now.
 fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
-    let mut checksum = batch.header().checksum();
-    if batch.header().has_log_append_time() {
-        let mut as_then = batch.clone();
-        as_then.set_max_timestamp(original.max_timestamp);
-        checksum = as_then.header().checksum();
-    }
-    original.checksum.is_some_and(|it| it.get() == checksum)
+    let fits = |batch: &NewBatch| original.checksum.is_some_and(|it| it.get() == batch.header().checksum());
+    fits(batch)
+        || [NewBatch::set_log_append_time, NewBatch::set_create_time].iter().any(|date| {
+            let mut as_then = batch.clone();
+            date(&mut as_then, original.max_timestamp);
+            fits(&as_then)
+        })
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.
