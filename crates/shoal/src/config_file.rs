@@ -9,7 +9,8 @@ use std::{env, fs};
 use anyhow::{Context, Result, bail};
 
 /// These have no flag, since anyone on the machine can read a command line.
-const SECRETS: [&str; 4] = ["SHOAL_CLUSTER_SECRET", "SHOAL_ACCEPTED_SECRET", "SHOAL_ADMIN_PASSWORD", "SHOAL_PASSWORD"];
+const SECRETS: [&str; 4] =
+    ["SHOAL_CLUSTER_SECRET", "SHOAL_ACCEPTED_SECRET", "SHOAL_ADMIN_PASSWORD", "SHOAL_PASSWORD"];
 
 /// Adds the file's settings to the environment, for the parser to find.
 ///

@@ -59,7 +59,11 @@ fn once_the_original_is_deleted_only_its_very_bytes_are_a_retry() {
 
 fn retry_after_deletion([time_of_original, time_of_retry]: [&str; 2]) {
     let mut cluster = Cluster::with_limits(1, Limits::tiny);
-    let settings = [("retention.bytes", "4096"), ("segment.bytes", "4096"), ("message.timestamp.type", time_of_original)];
+    let settings = [
+        ("retention.bytes", "4096"),
+        ("segment.bytes", "4096"),
+        ("message.timestamp.type", time_of_original),
+    ];
     let settings = settings.map(|(name, value)| (name.into(), value.into()));
     let config = Box::new(TopicConfig::parse(settings.into()).unwrap());
     cluster.commit([Record::TopicConfigured(partition(0).topic, config)]);

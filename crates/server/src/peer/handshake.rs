@@ -208,7 +208,9 @@ impl Handshake {
             Side::Acceptor => ("dialler's proof", "acceptor's frames", "dialler's frames"),
         };
         let is_acceptor = matches!(self.side, Side::Acceptor);
-        let Some(proven) = self.secret.each().find(|it| it.derive(theirs, &self.greetings).verifies(&[], proof)) else {
+        let Some(proven) =
+            self.secret.each().find(|it| it.derive(theirs, &self.greetings).verifies(&[], proof))
+        else {
             say.extend(is_acceptor.then_some(REJECTION).iter().flatten());
             return Err(Failure::Secret);
         };

@@ -332,7 +332,8 @@ impl Producer {
             world.tally.add("clients: writes refused", 1);
             let new = self.window.iter().find(|batch| batch.first == first && batch.attempts == 1);
             if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
-                && (world.checks.ledger.allows_evictions || world.checks.ledger.has_changed_compression && new.is_none())
+                && (world.checks.ledger.allows_evictions
+                    || world.checks.ledger.has_changed_compression && new.is_none())
             {
                 if new
                     .is_some_and(|it| !world.checks.evictions.may_be_mistaken(partition, self.id, it.number))
