@@ -24,6 +24,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [compaction](compaction.md): in slices, beside the old segments.
 - [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.
 - [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
+- [erasure](erasure.md): what is deleted leaves every file, by a deadline that costs a busy cluster little.
 - [backlog-rig](backlog-rig.md): timing old data beside Kafka, with a delay between brokers.
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
@@ -33,7 +34,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
-- [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond.
+- [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
+- [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [gathering-under-congestion](gathering-under-congestion.md): a longer wait that makes writes quicker, while the network is full.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
@@ -79,7 +81,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
-| [daily-work](daily-work.md) | Units, Kafka's flags, a stuck group, and two small faults of stock consumers |
+- [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.

@@ -16,7 +16,7 @@ def write_twice(session: Session, replicas: list[int]) -> None:
     session.create({"keyed": [replicas]}, CONFIG)
     shape = dict(keys=keys, mixed=session.row.mixed, tombstone_every=100)
     session.write("keyed", records=2 * keys, **shape, bytes=50, settings={"batch.size": 200_000})
-    large = SEGMENT_BYTES // 100_000 + 1
+    large = 2 * SEGMENT_BYTES // 100_000
     session.write("keyed", records=large, keys=large, key_prefix="last-", bytes=100_000)
 
 
@@ -67,8 +67,10 @@ def owed(session: Session) -> Iterator[Json]:
         compact_until_quiet(session)
     session.expect("broker 2 to answer", lambda: session.live_brokers(2))
     leads_after_s = session.seconds_until(leads)
+    # librdkafka would otherwise rest for a second whenever its queue is full.
+    restless = {"fetch.queue.backoff.ms": 1}
     with ThreadPoolExecutor() as pool:
-        readers = pool.map(lambda it: session.check("keyed", by=it), clients.values())
+        readers = pool.map(lambda it: session.check("keyed", by=it, settings=restless), clients.values())
         for kind, reader in zip(clients, readers):
             waits = {"longest_wait_s": reader["longest_s"], "leads_after_s": leads_after_s, "read_s": reader["s"]}
             yield {"client": kind} | waits | {"old_values": reader["superseded"]}

@@ -1,5 +1,6 @@
 //! All the clients' sockets. The [`Scheduler`] says whose turn it is, and this does the reading and writing.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -59,7 +60,8 @@ pub struct Clients {
     pub scheduler: Scheduler<Client>,
     limits: Limits,
     last_id: u64,
-    unflushed: Vec<ConnectionId>,
+    /// Those that have something to write, longest waiting first.
+    unflushed: VecDeque<ConnectionId>,
     parting: Parting,
     stopwatch: Stopwatch,
     crowding: Complaint,
@@ -153,10 +155,16 @@ impl Clients {
         Vec::new()
     }
 
-    /// Hands out the writes that are due, if they come to `least_calls`. `flush` does the rest.
-    pub fn lend_writers(&mut self, now: Moment, least_calls: usize) -> Vec<Loan<Connection>> {
+    /// Hands out the writes of `least_bytes` or more that are due, if they come to `least_calls`. `flush` does the rest.
+    pub fn lend_writers(
+        &mut self,
+        now: Moment,
+        least_bytes: usize,
+        least_calls: usize,
+    ) -> Vec<Loan<Connection>> {
         let task = |&id: &ConnectionId| {
-            Lend::ReadersAndWriters.task(id.0, None, self.scheduler.socket(id)?.bytes_to_write())
+            let bytes = self.scheduler.socket(id)?.bytes_to_write().filter(|&bytes| bytes >= least_bytes);
+            Lend::ReadersAndWriters.task(id.0, None, bytes)
         };
         let tasks = Vec::from_iter(self.unflushed.iter().filter_map(task));
         Loan::divide(now, &tasks, least_calls, |id| {
@@ -201,10 +209,21 @@ impl Clients {
         });
     }
 
+    /// Writes to as many clients as a turn has time for.
     pub fn flush(&mut self, now: Moment) {
-        for id in self.unflushed.drain(..) {
+        let (began, mut took) = (clock::moment(), Duration::ZERO);
+        while took < self.scheduler.time_for_replies()
+            && let Some(id) = self.unflushed.pop_front()
+        {
             self.scheduler.update(now, id, |client| client.flush(now));
+            took = clock::moment() - began;
         }
+        self.scheduler.charge_for_replies(took);
+    }
+
+    /// At once, if `flush` has left any.
+    pub fn flush_deadline(&self) -> Option<Moment> {
+        (!self.unflushed.is_empty()).then_some(Moment::START)
     }
 
     pub fn close(&mut self, now: Moment, id: ConnectionId) {
