@@ -107,12 +107,8 @@ public final class Client {
         long tombstoneEvery = call.path("tombstone_every").asLong(Long.MAX_VALUE);
         double rate = call.path("rate").asDouble(0);
         String prefix = call.path("key_prefix").asText("key-");
-<<<<<<< HEAD
-        boolean oneByOne = call.path("one_by_one").asBoolean();
         int[] order = keys == 0 ? null : keyOrder((int) keys, (int) records, call.path("mixed").asBoolean()), ends = new int[(int) keys];
-=======
         boolean oneByOne = call.path("one_by_one").asBoolean(), stamped = call.path("stamped").asBoolean();
->>>>>>> int
         var ledger = new Ledger[partitions];
         for (int p = 0; p < partitions; p++) ledger[p] = new Ledger(topic, p);
         inThreads(producers, first -> {
