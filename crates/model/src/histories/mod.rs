@@ -37,7 +37,7 @@ pub enum Rule {
     LeaderYieldsToItsOwnStamp,
     /// It clears its stamp first.
     YieldingClearsTheStamp,
-    /// The assumption: after a revert, the last copy that knows of an acknowledged record is heard before it is dropped.
+    /// The assumption: after a revert, the last copy of a record that was acknowledged or read is heard before it is dropped.
     SomeHolderIsHeard,
 }
 

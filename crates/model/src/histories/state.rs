@@ -121,9 +121,9 @@ impl State {
         self.with(Standing::Trusted).chain(self.with(Standing::Suspect))
     }
 
-    pub fn knows_what_was_acknowledged(&self, broker: usize) -> bool {
+    pub fn knows_what_clients_were_told(&self, broker: usize) -> bool {
         let Broker { log, committed, .. } = self.brokers[broker];
-        log.prefix(committed).starts_with(&self.acknowledged)
+        log.prefix(committed).starts_with(&self.acknowledged) && log.starts_with(&self.served)
     }
 
     pub fn has_lost_nothing(&self) -> bool {

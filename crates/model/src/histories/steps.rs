@@ -57,7 +57,7 @@ impl Histories {
                     && metadata.standings[it] != Standing::Behind
                     && others().all(|other| metadata.standings[other] == Standing::Trusted)
                     && others().count() == 2
-                    && (!is_assumed || others().any(|other| state.knows_what_was_acknowledged(other)))
+                    && (!is_assumed || others().any(|other| state.knows_what_clients_were_told(other)))
             }
             Step::Vouch(it) => {
                 let is_fit = |leader: &Broker| {

@@ -524,6 +524,6 @@ impl ControlPlane {
 
 /// Only a new run is a suspect, which others must vouch for.
 fn exit_of_a_reverted_run() -> ControlOutput {
-    let reason = "this machine was put back to a snapshot while the broker ran; start the broker again";
+    let reason = "this broker has forgotten what others remember, as if it had been put back to a snapshot; start it again";
     ControlOutput::Exit(Err(reason.to_owned()))
 }

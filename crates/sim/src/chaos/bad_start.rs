@@ -5,6 +5,7 @@
 
 use shoal_base::{Batch, BrokerId};
 
+use super::settings::keeping_all;
 use crate::check::TIME_TO_MEND;
 use crate::promise::broken;
 use crate::{Dice, Drive, Sim, ms, secs};
@@ -20,7 +21,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim, broker: BrokerId) {
     let dice = &mut sim.dice();
-    let config = [("retention.ms", "-1"), ("min.insync.replicas", "1")];
+    let config = keeping_all(&[("min.insync.replicas", "1")]);
     let partition = &sim.create_partition_with("precious", &[broker], &config).await;
     let mut producer = sim.producer(partition).await;
     for _ in 0..dice.scale(1, 20) {

@@ -4,6 +4,7 @@
 
 use shoal_node::quorum::Copies;
 
+use super::settings::keeping_all;
 use super::take_over::keeps_its_promises_again;
 use crate::check::TIME_TO_MEND;
 use crate::{NewTopic, Sim, ms, secs};
@@ -49,7 +50,7 @@ async fn unfold(sim: &Sim, copies: Copies) {
 
 async fn write_to_a_new_topic(sim: &Sim, name: &str) {
     sim.settle().await;
-    let config = vec![("retention.ms", "-1".to_owned())];
+    let config = keeping_all(&[]);
     let topic = NewTopic { name: name.to_owned(), partitions: 1, copies: 3, config };
     let partition = sim.create_topic(&topic).await.remove(0);
     sim.producer(&partition).await.write().await;

@@ -8,6 +8,7 @@ use shoal_base::BrokerId;
 use tracing::info;
 
 use super::load::Crowd;
+use super::settings::keeping_all;
 use crate::check::{Demands, Survivors, TIME_TO_MEND};
 use crate::{Backup, Dice, Drive, NewTopic, Sim, TopicPartition, ms, secs};
 
@@ -68,8 +69,7 @@ pub async fn strand_a_copy(sim: &Sim) {
 }
 
 async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool) {
-    let config =
-        vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
+    let config = keeping_all(&[("segment.bytes", &dice.scale(1024, 8192).to_string())]);
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");

@@ -5,6 +5,7 @@
 
 use shoal_base::BrokerId;
 
+use super::settings::keeping_all;
 use crate::check::{Demands, Survivors, TIME_TO_MEND};
 use crate::{Dice, Drive, Sim, TopicPartition, ms, secs};
 
@@ -19,7 +20,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
     let (dice, late) = (&mut sim.dice(), replicas[0]);
-    let config = [("retention.ms", "-1"), ("segment.bytes", "2048")];
+    let config = keeping_all(&[("segment.bytes", "2048")]);
     let partition = &sim.create_partition_with("precious", replicas, &config).await;
     write(sim, dice, partition).await;
     let start = dice.between(0, sim.world().checks.ledger.end(partition) as u64);

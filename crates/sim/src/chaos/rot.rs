@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use shoal_base::BrokerId;
 
+use super::settings::keeping_all;
 use crate::check::TIME_TO_MEND;
 use crate::promise::broken;
 use crate::{Drive, Sim, ms, secs};
@@ -25,7 +26,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
     let dice = &mut sim.dice();
-    let config = [("retention.ms", "-1"), ("segment.bytes", "2048"), ("min.insync.replicas", "1")];
+    let config = keeping_all(&[("segment.bytes", "2048"), ("min.insync.replicas", "1")]);
     let partition = &sim.create_partition_with("precious", replicas, &config).await;
     let mut producer = sim.producer(partition).await;
     producer.record_bytes = 100;

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use shoal_base::{BrokerId, mark};
 
 use super::load::Crowd;
+use super::settings::keeping_all;
 use crate::check::{Demands, Survivors, TIME_TO_MEND};
 use crate::promise::broken;
 use crate::{Cut, Drive, Sim, TopicPartition, ms, secs};
@@ -27,7 +28,7 @@ pub async fn strike(sim: &Sim) {
 }
 
 async fn create(sim: &Sim, replicas: &[BrokerId]) -> TopicPartition {
-    let config = [("retention.ms", "-1"), ("min.insync.replicas", "2")];
+    let config = keeping_all(&[("min.insync.replicas", "2")]);
     sim.create_partition_with(TOPIC, replicas, &config).await
 }
 

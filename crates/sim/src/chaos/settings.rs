@@ -24,6 +24,12 @@ pub const HARSH_AND_LENIENT: &[(&str, &str, &str)] = &[
     ("delete.retention.ms", "1000", "3600000"),
 ];
 
+/// For a topic that must keep every record, whatever defaults a storm has left behind.
+pub fn keeping_all<'a, V: From<&'a str>>(others: &[(&'static str, &'a str)]) -> Vec<(&'static str, V)> {
+    let lenient = [("retention.ms", "-1"), ("retention.bytes", "-1"), ("cleanup.policy", "delete")];
+    lenient.iter().chain(others).map(|&(name, value)| (name, value.into())).collect()
+}
+
 /// Changes to a few of the keys. `None` restores the default.
 pub fn draw_changes<T>(
     dice: &mut Dice,

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use shoal_base::{BrokerId, mark};
 
 use super::load::Crowd;
+use super::settings::keeping_all;
 use crate::check::{Demands, Survivors, TIME_TO_MEND, check_take_over};
 use crate::promise::broken;
 use crate::{Drive, NewTopic, Sim, ms, secs};
@@ -20,7 +21,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim) {
     let (dice, crowd) = (&mut sim.dice(), Rc::<Crowd>::default());
-    let config = vec![("retention.ms", "-1".to_owned())];
+    let config = keeping_all(&[]);
     let topic =
         NewTopic { name: "precious".to_owned(), partitions: dice.scale(1, 3) as i32, copies: 3, config };
     let partitions = sim.create_topic(&topic).await;
@@ -107,7 +108,7 @@ async fn unfold(sim: &Sim) {
 }
 
 pub async fn keeps_its_promises_again(sim: &Sim) {
-    let config = vec![("retention.ms", "-1".to_owned()), ("min.insync.replicas", "2".to_owned())];
+    let config = keeping_all(&[("min.insync.replicas", "2")]);
     let topic = NewTopic { name: "afterwards".to_owned(), partitions: 1, copies: 3, config };
     let partition = sim.create_topic(&topic).await.remove(0);
     let mut producer = sim.producer(&partition).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Offset, PartitionId};
+use shoal_base::{BrokerId, Date, Offset, PartitionId};
 use shoal_metadata::Standing;
 
 use crate::promise::broken;
@@ -68,6 +68,24 @@ impl World {
 }
 
 impl Sim {
+    /// Most clocks were behind together, and then parted. Brokers rightly keep that date until most agree again.
+    fn mend_a_lost_date(&self) -> bool {
+        let is_wrong = |broker: &BrokerId| self.world().machine(*broker).clock.wall_error_ms != 0;
+        let wrong = Vec::from_iter(self.brokers().into_iter().filter(is_wrong));
+        let is_lost = {
+            let world = self.world();
+            let date_at = |broker| {
+                let now = world.machine(broker).clock.read(world.now);
+                Some(world.process(broker)?.data.replicas().store().timekeeper().time(now))
+            };
+            let right_ms = world.unix_ms() - Date::TOLERANCE_MS.cast_signed();
+            wrong.len() >= world.checks.ledger.clocks.needed_to_mislead()
+                && world.brokers().filter_map(date_at).any(|date| !date.agreed && date.unix_ms < right_ms)
+        };
+        wrong.into_iter().filter(|_| is_lost).for_each(|broker| self.set_wall_clock_error(broker, 0));
+        is_lost
+    }
+
     /// For a healed cluster that takes no more writes, though one of its clocks may still be wrong.
     pub(super) async fn audit_retention(&self, partitions: &[TopicPartition]) {
         let began = self.now();
@@ -82,7 +100,7 @@ impl Sim {
             };
             let (mut known, mut since) = (short_retention(), began);
             while let Some(retention) = short_retention() {
-                if known.replace(retention) != Some(retention) {
+                if known.replace(retention) != Some(retention) || self.mend_a_lost_date() {
                     since = self.now();
                 }
                 let Some(broker) = holders.iter().copied().find(holds_any) else {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{Duty, LogDisk, Partition, Replica, Standing};
+use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
 use super::cuts::Cuts;
@@ -170,7 +171,8 @@ impl World {
             !(process.control_thread.paused
                 || process.data_thread.paused
                 || process.terminating
-                || process.saw_failing_disk)
+                || process.saw_failing_disk
+                || matches!(process.control.report().situation, Situation::Copied(_)))
         };
         self.process(broker).is_some_and(runs)
             && machine.metadata_lag.is_zero()

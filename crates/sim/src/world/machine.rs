@@ -266,7 +266,9 @@ impl World {
         // One that never heard of its drain cannot tell it from a lost registration.
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
-            || says("put back to a snapshot") && self.checks.has_reverted
+            || says("put back to a snapshot")
+                && (self.checks.has_reverted
+                    || self.checks.may_have_lost && !self.checks.ever_forgetful.is_empty())
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

@@ -35,7 +35,8 @@ impl World {
         match next_step(&reports, reports.len() == brokers.len()) {
             Step::Done(_) => return true,
             Step::Tell(run, what) => self.tell_control(broker_at(run.address), ControlInput::Operator(what)),
-            Step::Wait(_) | Step::Refuse(_) => {}
+            Step::Wait(Some(why)) | Step::Refuse(why) => tracing::debug!("the operator is told: {why}"),
+            Step::Wait(None) => {}
         }
         false
     }

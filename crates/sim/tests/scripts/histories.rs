@@ -164,3 +164,27 @@ fn a_removed_log_stays_until_the_leader_has_said_that_it_has_those_records() {
         assert_eq!(sim.records_on_disk(C, &partition), 0);
     });
 }
+
+/// A's old disk wins unseen while B's is not mounted, and nothing is written before that is back.
+#[test]
+fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let (voters, old) = (sim.voters(), sim.copy_disks(A));
+        voters.iter().for_each(|&voter| sim.crash(voter));
+        let last = producer.write().await;
+        let (acknowledged, unmounted) = (batch_at(sim, B, &partition, last), sim.copy_disks(B));
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.waive("t");
+        sim.restore(&old, &[Drive::Logs]);
+        sim.wipe(B, &[Drive::Logs]);
+        sim.heal();
+        sim.settle().await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().end, last);
+        sim.restore(&unmounted, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(secs(5)).await;
+        sim.settle().await;
+        assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, last) == acknowledged), [true; 2]);
+    });
+}
