@@ -187,12 +187,17 @@ impl Deref for Batch {
 
 /// A whole, verified batch that no leader has numbered yet.
 #[derive(Clone, Debug)]
-pub struct NewBatch(Vec<u8>);
+pub struct NewBatch {
+    bytes: Vec<u8>,
+    /// As its client sent it, before it was recompressed or given the broker's time.
+    pub sent_checksum: Option<u32>,
+}
 
 impl NewBatch {
     /// Copies the batch at the front of `bytes`.
     pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
-        Ok(Self(bytes[..verified_size(bytes)?].to_vec()))
+        let bytes = bytes[..verified_size(bytes)?].to_vec();
+        Ok(Self { sent_checksum: Some(header_of(&bytes).checksum()), bytes })
     }
 
     /// Wraps `count` records that are already encoded, and not compressed.
@@ -213,7 +218,7 @@ impl NewBatch {
         bytes.put_i32(sequence.map_or(-1, |sequence| sequence.first));
         bytes.put_i32(count);
         bytes.put_slice(records);
-        let mut batch = Self(bytes);
+        let mut batch = Self { bytes, sent_checksum: None };
         batch.seal();
         batch
     }
@@ -227,12 +232,12 @@ impl NewBatch {
     }
 
     pub fn header(&self) -> BatchHeader<'_> {
-        header_of(&self.0)
+        header_of(&self.bytes)
     }
 
     /// Gives every record the broker's time in place of the producer's.
     pub fn set_log_append_time(&mut self, unix_ms: i64) {
-        self.0[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
+        self.bytes[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
         self.set_max_timestamp(unix_ms);
     }
 
@@ -244,15 +249,15 @@ impl NewBatch {
     pub fn place(mut self, base_offset: Offset, epoch: LeaderEpoch) -> Batch {
         self.put(0, &base_offset.to_be_bytes());
         self.put(LEADER_EPOCH, &epoch.0.to_be_bytes());
-        Batch(self.0.into())
+        Batch(self.bytes.into())
     }
 
     fn seal(&mut self) {
-        self.put(CHECKSUM, &crc32c(&self.0[ATTRIBUTES..]).to_be_bytes());
+        self.put(CHECKSUM, &crc32c(&self.bytes[ATTRIBUTES..]).to_be_bytes());
     }
 
     fn put(&mut self, at: usize, field: &[u8]) {
-        self.0[at..at + field.len()].copy_from_slice(field);
+        self.bytes[at..at + field.len()].copy_from_slice(field);
     }
 }
 
@@ -260,7 +265,7 @@ impl Deref for NewBatch {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        &self.bytes
     }
 }
 

@@ -8,7 +8,8 @@ use shoal_base::{Shares, Threshold, threshold};
 pub const LONGEST_ID: usize = 512;
 /// Of the text that a client may commit along with an offset.
 pub const LONGEST_NOTE: usize = 4096;
-pub const LONGEST_PATTERN: usize = 1024;
+/// librdkafka joins all patterns of a subscription into one.
+pub const LONGEST_PATTERN: usize = 8192;
 /// Different ones in a group. Each is tried on every topic.
 pub const MOST_PATTERNS: usize = 32;
 /// That one classic member may offer.

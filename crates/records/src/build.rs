@@ -73,7 +73,10 @@ pub fn recompress(batch: &NewBatch, compression: Compression) -> Result<NewBatch
     while let Some(record) = records.next_record()? {
         varint::put_bytes(&mut plain, Some(record.encoded));
     }
-    Ok(NewBatch::copy_from(&refill(batch, compression, &plain, batch.header().record_count()))?)
+    let mut recompressed =
+        NewBatch::copy_from(&refill(batch, compression, &plain, batch.header().record_count()))?;
+    recompressed.sent_checksum = batch.sent_checksum;
+    Ok(recompressed)
 }
 
 /// A batch with the header of `model` and other records.

@@ -52,14 +52,30 @@ fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
 
 #[test]
 fn once_the_original_is_deleted_only_its_very_bytes_are_a_retry() {
+    retry_after_the_deletion(&[], &[]);
+}
+
+#[test]
+fn they_are_one_also_if_the_topic_has_since_got_a_codec_or_another_type_of_timestamps() {
+    let brokers_time = [("message.timestamp.type", "LogAppendTime")];
+    retry_after_the_deletion(&[], &[("compression.type", "zstd")]);
+    retry_after_the_deletion(&[], &brokers_time);
+    retry_after_the_deletion(&brokers_time, &[]);
+}
+
+fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
+    let short_and = |others: &[(&str, &str)]| {
+        let settings = [("retention.bytes", "4096"), ("segment.bytes", "4096")].iter().chain(others);
+        let config = TopicConfig::parse(settings.map(|&(name, value)| (name.into(), value.into())).collect());
+        [Record::TopicConfigured(partition(0).topic, Box::new(config.unwrap()))]
+    };
     let mut cluster = Cluster::with_limits(1, Limits::tiny);
-    let settings = ["retention.bytes", "segment.bytes"].map(|name| (name.into(), "4096".into()));
-    let config = Box::new(TopicConfig::parse(settings.into()).unwrap());
-    cluster.commit([Record::TopicConfigured(partition(0).topic, config)]);
+    cluster.commit(short_and(before));
     assert_eq!(write(&mut cluster, 0, &pair(0, "a", 1, Codec::None)), Ok(0));
     (0..1000).for_each(|_| _ = cluster.write(0, &small()));
     cluster.wait(60_000);
     assert!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start() >= 2);
+    cluster.commit(short_and(after));
     let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
     assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())]);
 }

@@ -17,9 +17,9 @@ use super::dialect::translate;
 use crate::Refusal;
 use crate::limits::{LONGEST_PATTERN, MOST_PATTERNS};
 
-const COMPILED_BYTES: usize = 64 << 10;
+const COMPILED_BYTES: usize = 384 << 10;
 /// It holds the states that the longest name can visit in the largest pattern, so every try gets somewhere.
-const CACHE_BYTES: usize = 2 << 20;
+const CACHE_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 struct Matches {
@@ -169,6 +169,25 @@ mod tests {
             (0..40_000).map(|number| format!("region{}.depot{}.trips-{number}", number % 50, number % 31));
         let words = Vec::from_iter((0..50).map(|number| format!(r".*region{number}\..*")));
         assert_eq!(try_on(&image_with(names), &words.join("|")), (1, 40_000));
+    }
+
+    #[test]
+    fn the_patterns_that_librdkafka_joins_may_fill_the_limit() {
+        let patterns =
+            Vec::from_iter((0..248).map(|number| format!(r"(^customs\.region{number:03}\.trips\..*)")));
+        let joined = patterns.join("|");
+        assert!((LONGEST_PATTERN - 40..=LONGEST_PATTERN).contains(&joined.len()), "{}", joined.len());
+        let names = (0..10_000).map(|number| format!("customs.region{:03}.trips.{number}", number % 500));
+        assert_eq!(try_on(&image_with(names), &joined), (1, 248 * 20));
+    }
+
+    #[test]
+    fn the_widest_pattern_gets_through_the_longest_name() {
+        let wide = |count| vec![".*a.{20}"; count].join("|");
+        let widest = (1..1000).rev().map(wide).find(|pattern| compile(pattern).is_some()).unwrap();
+        let mut rng = SmallRng::seed_from_u64(1);
+        let name = String::from_iter((0..249).map(|_| if rng.random() { 'a' } else { 'b' }));
+        assert_eq!(try_on(&image_with([name]), &widest).0, 1);
     }
 
     #[test]

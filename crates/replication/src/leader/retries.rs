@@ -108,14 +108,16 @@ impl Leader {
     }
 }
 
+/// The topic's codec or its type of timestamps may have changed since the original was stored.
 fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
-    let mut checksum = batch.header().checksum();
-    if batch.header().has_log_append_time() {
+    let with_its_time = || {
         let mut as_then = batch.clone();
-        as_then.set_max_timestamp(original.max_timestamp);
-        checksum = as_then.header().checksum();
-    }
-    original.checksum.is_some_and(|it| it.get() == checksum)
+        as_then.set_log_append_time(original.max_timestamp);
+        as_then.header().checksum()
+    };
+    original.checksum.map(|it| it.get()).is_some_and(|it| {
+        it == batch.header().checksum() || Some(it) == batch.sent_checksum || it == with_its_time()
+    })
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.

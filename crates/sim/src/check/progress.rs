@@ -34,7 +34,8 @@ impl Sim {
             if std::mem::replace(&mut caught_up, held) < held {
                 since = self.now();
             }
-            if self.now() - since > NEW_LEADER_WITHIN {
+            since = since.max(self.world().network.lags_until);
+            if self.now() > since + NEW_LEADER_WITHIN {
                 broken!(Progress, "after {NEW_LEADER_WITHIN:?} with no new fault, {wait}");
             }
             self.sleep(ms(20)).await;

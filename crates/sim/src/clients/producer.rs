@@ -331,7 +331,7 @@ impl Producer {
             debug!("{first} of {partition} at b{broker}: {error:?}");
             world.tally.add("clients: writes refused", 1);
             if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
-                && world.checks.ledger.allows_evictions
+                && (world.checks.ledger.allows_evictions || world.checks.ledger.has_left_a_codec(partition))
             {
                 let new = self.window.iter().find(|batch| batch.first == first && batch.attempts == 1);
                 if new

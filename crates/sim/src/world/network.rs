@@ -54,6 +54,8 @@ pub struct Network {
     cuts: Vec<Vec<Option<Cut>>>,
     /// When a stream from the one to the other last hung at a cut.
     hung_at: BTreeMap<(BrokerId, BrokerId), Duration>,
+    /// When the last message arrives that was sent to a broker whose metadata lagged. That fault lasts until then.
+    pub lags_until: Duration,
 }
 
 impl Network {
@@ -62,6 +64,7 @@ impl Network {
             weather: Weather::default(),
             cuts: vec![vec![None; brokers]; brokers],
             hung_at: BTreeMap::new(),
+            lags_until: Duration::ZERO,
         }
     }
 
@@ -147,7 +150,11 @@ impl World {
             Cargo::Datagram(bytes) => self.fingerprint.write(bytes),
             Cargo::Message(_, bytes) => {
                 self.fingerprint.write(bytes);
-                lag += self.machine(to).metadata_lag;
+                let metadata_lag = self.machine(to).metadata_lag;
+                if !metadata_lag.is_zero() {
+                    self.network.lags_until = self.network.lags_until.max(self.now + metadata_lag);
+                }
+                lag += metadata_lag;
             }
             _ => {}
         }

@@ -165,26 +165,32 @@ fn a_removed_log_stays_until_the_leader_has_said_that_it_has_those_records() {
     });
 }
 
-/// A's old disk wins unseen while B's is not mounted, and nothing is written before that is back.
+/// A's disk has a longer history that was lost, and wins while B's is not mounted. So no election has given up B's record.
 #[test]
 fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
-        let (voters, old) = (sim.voters(), sim.copy_disks(A));
-        voters.iter().for_each(|&voter| sim.crash(voter));
-        let last = producer.write().await;
-        let (acknowledged, unmounted) = (batch_at(sim, B, &partition, last), sim.copy_disks(B));
-        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
-        sim.waive("t");
-        sim.restore(&old, &[Drive::Logs]);
-        sim.wipe(B, &[Drive::Logs]);
-        sim.heal();
-        sim.settle().await;
-        assert_eq!(sim.log_of(A, &partition).unwrap().end, last);
+        let lead_from = async |backup| {
+            [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+            sim.restore(backup, &[Drive::Logs]);
+            sim.wipe(B, &[Drive::Logs]);
+            sim.heal();
+            sim.sleep(secs(2)).await;
+            _ = sim.force_leader(&partition).await;
+            sim.settle().await;
+        };
+        sim.waive_all();
+        let short = sim.copy_disks(A);
+        while producer.write().await < 100 {}
+        let long = sim.copy_disks(A);
+        lead_from(&short).await;
+        assert_eq!(sim.producer(&partition).await.write().await, 1);
+        let (acknowledged, unmounted) = (batch_at(sim, B, &partition, 1), sim.copy_disks(B));
+        lead_from(&long).await;
         sim.restore(&unmounted, &[Drive::Logs]);
         sim.start(B);
         sim.sleep(secs(5)).await;
         sim.settle().await;
-        assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, last) == acknowledged), [true; 2]);
+        assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, 1) == acknowledged), [true; 2]);
     });
 }

@@ -29,6 +29,13 @@ impl Ledger {
         self.terms.of(&partition.topic).iter().any(|term| is_so(term.cleanup))
     }
 
+    /// Whether batches were recompressed, and their retries have since been given another form.
+    pub fn has_left_a_codec(&self, partition: &TopicPartition) -> bool {
+        let form = |term: &Term| (term.cleanup.recompression, term.cleanup.bears_brokers_time);
+        let mut changes = self.terms.of(&partition.topic).windows(2);
+        changes.any(|it| it[0].cleanup.recompression.is_some() && form(&it[0]) != form(&it[1]))
+    }
+
     pub fn was_ever_compacted(&self, partition: &TopicPartition) -> bool {
         self.was_ever(partition, |cleanup| cleanup.compacts)
     }

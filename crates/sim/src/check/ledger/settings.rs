@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shoal_metadata::{Image, Topic};
+use shoal_records::Compression;
 
 use crate::promise::broken;
 
@@ -23,6 +24,7 @@ pub struct Cleanup {
     pub tombstone_life_ms: i64,
     pub offsets_life_ms: i64,
     pub bears_brokers_time: bool,
+    pub recompression: Option<Compression>,
 }
 
 impl Cleanup {
@@ -49,6 +51,7 @@ impl Cleanup {
             tombstone_life_ms: number("delete.retention.ms", DAY_MS),
             offsets_life_ms: number("offsets.retention.minutes", 10_080) * 60_000,
             bears_brokers_time: given("message.timestamp.type") == Some("LogAppendTime"),
+            recompression: topic.config.compression(),
         }
     }
 }
