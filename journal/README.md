@@ -15,6 +15,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## The path of a write
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
+- [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
@@ -66,7 +67,9 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
-- [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of the same wait among replicas.
+- [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
+- [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
+- [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.

@@ -1,12 +1,15 @@
 # abandoned-commit
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** limit. **Kind:** B.
 
-**What is left:** A commit of offsets that the network delivers after its client has given it up can still undo a later one, if the connection's close comes over 500 ms behind it, or never. It can also do so if the connection reaches the broker as late as the commit, from a client that commits without waiting for any answer first. And it may raise an offset that its client has since rewound, if that is no member of its group and rewound to no less than its last commit over a connection that was open before that, or if the partition had no commit just then, or if another client has committed since, or if the coordinator has read its log again since. No record is lost, but a consumer that starts just then reads some again, or skips what it was to read again. `late_commits::nor_if_the_rewind_came_over_a_connection_that_was_open_before` is expected to fail, and so are the cases of `cases/late_resets.py`.
-
-**Met:** in one fault.
+**What is left:** A commit of offsets that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
 
 **Found by:** the storm. An independent check of the first fix found what that left.
+
+**What is fixed.** A commit whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](late-requests.md). `late_commits.rs` and the cases of `late_resets.py` and `late_requests.py` show it.
+No rule can tell the rest. In one history the client sends the commit after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
+
+## The bug, and the fixes before that
 
 **How it showed.** In the storm's seed 810301, at `7c0a39f4` on three brokers, a group's committed offsets went back in six partitions, in one of them from 7,201 to 7,167. The next commit mended it within a second.
 

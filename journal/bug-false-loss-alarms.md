@@ -1,12 +1,13 @@
 # false-loss-alarms
 
-**Status:** partly fixed. **Kind:** B.
-
-**What is left:** After a take-over, a log that can no longer be compared with its leader's may raise an alarm for records that the cluster has not lost. That takes a log which has agreed with a leader later than the last one on record that wrote anything, and whose own last epoch the present leader never had, since its copy was made after those records were deleted, or has followed with 32 others. So may a compacted log that must start over before the take-over's leader has a second copy, and a backup from before an election that a folder of format 7 or earlier recorded, once eight more have followed. Nothing is lost: compare the file with the topic. `so_is_one_whose_epochs_the_leader_has_deleted_and_forgotten` is expected to fail.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
+**Fixed by** [comparing every log with its leader's history](histories.md) before it is dropped or emptied. That history outlasts the records, and goes to new copies. `histories::a_log_whose_epochs_the_leader_never_had_raises_no_alarm_after_a_take_over` shows it.
+A leader does not know epochs that it deleted in format 8, or more than 1,000 deleted epochs back. If such an old log has also missed an override or a take-over, its records may be lost for all that anybody knows, and the alarm says so.
+
+## The bug, and the fixes before that
 
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
 because their replica was removed or the leader has deleted those offsets. They go by what the partition's lineage says of the elections that they missed (`metadata/src/lineage`).

@@ -1,12 +1,12 @@
 # far-admin-row-times-out
 
-**Status:** partly fixed. **Kind:** C.
-
-**What is left:** Admin changes that a client sends together may be refused with REQUEST_TIMED_OUT over a round trip of 700 ms or more, and nearly all are at 1.7 s. Nothing is lost. Send them one at a time. The case `very-far-admin-row-times-out` is expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the fix of [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md), which brought it.
+
+**Fixed by** [fencing late requests](late-requests.md) instead of timing them. The case is `very-far-admin-row-times-out`.
+
+## The bug, and the fixes before that
 
 **How it showed.** Over a round trip of 450 ms or more, about half of 200 changes that one librdkafka client sent together timed out. Before that fix they took 6 s.
 

@@ -1,13 +1,16 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A change of settings, rights or topics, or a deletion of a group or its offsets, that its client has given up can still undo a later one, or delete a new topic of the same name, if the connection's close is lost or late, and the broker cannot tell that the request is old.
-That takes a request that the client's own network delivers late and over 200 ms ahead of its close, one that lay unread at a frozen or throttling broker or behind another at a proxy, or one that was given up within a second and a half. A deletion of a group also gets through if its client's kernel repeats a lost acknowledgement after the close. After a change has timed out, look again a minute later. The cases `late-change-undoes-a-later-one` and `repeat-within-one-and-a-half-seconds` are expected to fail.
-
-**Met:** in one fault.
+**What is left:** A change or a deletion that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
+
+**What is fixed.** A request whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](late-requests.md).
+The cases are `late-change-undoes-a-later-one`, `repeat-within-one-and-a-half-seconds`, `late-deletion-takes-a-new-topic` and `late-requests-without-a-close`.
+No rule can tell the rest. In one history the client sends the request after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
+
+## The bug, and the fixes before that
 
 **How it showed.** A broker was unplugged for a few seconds just after a client had asked it to change a retention. The client gave up, and had another value confirmed elsewhere. When the cable was back, the first value replaced it.
 

@@ -1,13 +1,13 @@
 # restore-strands-consumers
 
-**Status:** partly fixed. **Kind:** C.
-
-**What is left:** After brokers are restored from a backup, or a topic whose leaders had changed is deleted and made again, a running consumer may silently read nothing more from it. That was seen of Java in both cases, and of librdkafka in the second. Nothing is lost. Restart the clients.
-The cases `restore-strands-consumers` and `recreated-topic-strands-consumers` are expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fix of [two-histories-one-epoch](bug-two-histories-one-epoch.md), at `e117f71`.
+
+**Fixed by** the rule that [leader epochs never fall](histories.md). A new topic begins above every deleted one, and a restored cluster catches up with the date. So a restore needs a clock that is not behind the lost history's, since nothing else remembers that history.
+The cases are `restore-strands-consumers`, `recreated-topic-strands-consumers` and `recreated-topic-after-a-rolling-restart`.
+
+## The bug, and the fixes before that
 
 **How it showed.** After a cold restore in which no record was lost, a running Java consumer read 13 of 20 partitions, with no error. Now that all partitions draw together, it reads all or none. After a topic was made again it read none, and nor did a new consumer of its group.
 
@@ -18,4 +18,4 @@ a restored cluster may draw a smaller leap. The stranded consumer then commits i
 
 **The cost.** Such an epoch is not read back as it was committed. If a coordinator has not yet heard of a new epoch, a consumer that starts just then does not check its position against it.
 
-**What could still be tried.** A new topic could begin above every epoch of a deleted one. Several places take epoch 0 for a partition's first, and it was not built.
+**What we put off then.** A new topic could begin above every epoch of a deleted one. Several places take epoch 0 for a partition's first, and it was not built.

@@ -1,12 +1,15 @@
 # reverted-machine-stays-trusted
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A broker that is reverted to a snapshot with its memory is still trusted if it had written for less than about a second since, or for less than 21 s if the controller has changed too, until a witness that remembers pings it. If it leads just then, and no trusted follower can show what it lacks, those records are lost. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` is expected to fail.
-
-**Met:** in rare faults.
+**What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
 
 **Found by:** the survey of `a6a1108`, by reading.
+
+**What is fixed.** A revert loses nothing if any in-sync holder is heard before it is dropped, since [logs are then compared, and the reverted leader yields](histories.md). Before, even a revert that was noticed at once could leave another record in an acknowledged one's place.
+The scripts in `histories.rs` show that. The two histories of what is left end this entry.
+
+## The bug, and the fixes before that
 
 A virtual machine that is put back to a snapshot with its memory goes on as the same run. It stayed trusted with an old disk, and could succeed its leader or vote in full. This was found by reading, and a script then showed it.
 

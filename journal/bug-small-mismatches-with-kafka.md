@@ -9,4 +9,5 @@
 | A follower answered a stale leader epoch with NOT_LEADER_OR_FOLLOWER. | FENCED_LEADER_EPOCH, with the same hint. Its effect on clients' failover was not measured. | `fetch::a_follower_fences_an_old_epoch_and_an_unknown_one_is_not_waited_for_long` |
 | UNKNOWN_LEADER_EPOCH came after the fetch's whole wait. | It comes within 100 ms. Kafka's comes at once, but a client that follows a hint is often just ahead of the new leader's metadata, and would back off for at least as long. | The same |
 | librdkafka's `init_transactions` timed out, since it retries UNSUPPORTED_VERSION. | It fails at once with our message. Only the versions of FindCoordinator that it uses get the error of authorisation. | The case `transactions-fail-at-once` |
+| Forty short patterns gave a librdkafka consumer a fatal error, since it joins them into one, which had 1,024 bytes at most. | A pattern may have 8,192, which is about 250 such. Its automaton's cache, which bounds one heartbeat's work, has doubled. | `patterns::the_patterns_that_librdkafka_joins_may_fill_the_limit` |
 | The metadata log told raft-rs `Compacted` beyond its end. | `Unavailable` | No test. The library checks its bounds before it asks. |

@@ -1,12 +1,13 @@
 # two-histories-one-epoch
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** If most brokers are put back to a backup and one that was not returns later, the two histories still have the same leader epochs about once in a thousand restores, and more often if leaders changed often since the backup. Copies that count as in sync then differ, and records written after the restore can turn into others. Wipe the whole disk of a broker that was not put back, once you have copied what you need of it. `failover::and_never_the_same_one_twice` is expected to fail.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the operator's tools, at `4cce615`.
+
+**Fixed by** letting [logs carry their history](histories.md): each epoch is noted with the run that wrote it, and the random leap is gone. That leap had missed a partition which is added again after the restore, where the histories met in four runs of four.
+The cases `two-histories-one-epoch` and `grown-twice-has-one-epoch` show it, and `histories::a_partition_that_is_added_again_after_a_restore_is_told_from_the_lost_one`.
+
+## The bug, and the fixes before that
 
 **How it showed.** Four brokers of five were put back to a cold snapshot, and took new writes. The fifth returned late with 100 records of the lost history, and was vouched for as it was. Two in-sync replicas then held different
 records at the same offsets, and which were served depended on the leader. The status said Healthy.
@@ -24,6 +25,6 @@ exactly one, or 10,000 if forced. For these elections alone they now allow the s
 **The cost.** Leader epochs leap after a blackout. A partition has room for four million such elections. After a restore they are lower than before about half the time, which [strands running Java consumers](bug-restore-strands-consumers.md).
 We keep the fix, since that loses nothing. The fixed leaps of `force-leader` and of a take-over now cover only about 20 and 200 such elections that the metadata has forgotten, by arithmetic.
 
-**What could still be tried.** A skip that grows with the date would always put the later history higher. But the leaps would have to do so too, and one wrong clock could use a partition's epochs up. It was not built.
+**What we put off then.** A skip that grows with the date would always put the later history higher. But the leaps would have to do so too, and one wrong clock could use a partition's epochs up. It was not built.
 
 **Limits.** It is a matter of chance, as with terms: by arithmetic the two histories still begin alike once in a thousand times, and meet more often if each has many epochs. A take-over's own leap is fixed, so one that is made twice from one backup is told apart only where an election follows.

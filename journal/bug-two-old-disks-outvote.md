@@ -1,12 +1,13 @@
 # two-old-disks-outvote
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** Two copies can still outvote a third that is over 5 s late, if both disks were put back as snapshots of their devices, and no broker that is up has a sign of it. That takes snapshots from the last second of writes, or from the last 21 s if the controller went down too, or most voters that went back with them. It also takes that no log on a running broker has a committed record which they lack. The third's records are then set aside, with an alarm. After restoring snapshots, start the other brokers first. `own_word::two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later` is expected to fail.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
+**Fixed by** having [restarted replicas wait for an absent one](absent-replicas.md), which reverses the choice that is defended below. `own_word::two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later` and the case `two-snapshots-outvote` show it.
+The marks of disks remain, for when a broker is given up or every holder goes back.
+
+## The bug, and the fixes before that
 
 After a blackout, two restarted copies elected one of themselves. If both disks were old, the third copy's records left the log.
 

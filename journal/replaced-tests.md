@@ -785,6 +785,24 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
 
+## Histories, generations and late requests
+
+The first five rows are from the diffs since `cfeff3c`. [Generations](generations.md#the-tests) lists its own. Seeds are those of `7e40948e`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Three tests of the random leap, in `failover` | The leap is gone. Three others demand that epochs never fall, and the scripts in `histories.rs` that histories are told apart. | Not yet checked. |
+| The lineage's tests of absentees and of a take-over's reports | Those guesses are gone. Two scripts demand no false alarm, and that a removed log stays until it has been compared. | Not yet checked. |
+| Five tests of waits in `hang_ups`, and four in `warrants` | Those waits are gone. Tests of the probe and the fences take their place. | Not yet checked. |
+| `late_commits` | A member's late commit may now be refused, where it had to be dropped. | Not yet checked. |
+| `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | Not yet checked. |
+| The model of histories | Its assumption left out records that were read but not acknowledged ([why](histories.md#wrong-guesses)). | Not yet checked. |
+| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. | Not yet checked. |
+| The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | Not yet checked. |
+| The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Not yet checked. |
+| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
+| The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -2,7 +2,7 @@
 //!
 //! A client that gives a request up closes its connection, and may then ask for the opposite over another. The request can
 //! still arrive, and the close can be lost. So the controller and the coordinators fence a request that would undo a change
-//! from after its client was last *present*, which at first is when the connection opened.
+//! from after its client was last known to be *present*. That a connection has opened shows nothing, since that news may be as late.
 //!
 //! Most fenced requests are innocent, and many clients hand any error to the application. So the broker *probes*: it sends the
 //! first byte of the answer, and waits until the client's kernel has acknowledged that. A closed socket never does. If the
@@ -67,11 +67,12 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub fn new(now: Point) -> Self {
+        let never = Point { index: 0, tick: Tick::default(), ..now };
         Self {
             opened: now.tick,
-            present: now,
+            present: never,
             last: now,
-            previous: now,
+            previous: never,
             waits_since: now,
             quiet_since: now,
             has_next: false,
@@ -95,18 +96,22 @@ impl Fence {
         self.note_arrival(now);
         let (key, was_behind) =
             (request.header.key, std::mem::replace(&mut self.has_backlog, request.is_followed));
+        if self.last_key.is_some() {
+            self.previous = self.last;
+        }
         let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
-        (self.previous, self.last, self.has_next) = (self.last, now, request.is_followed);
+        (self.last, self.has_next) = (now, request.is_followed);
         self.has_spent_byte = false;
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
         let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
+        let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences
-            || deletes_records && !was_behind && self.ends_silence()
+            || deletes_after_silence
             || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
         // The answer to a request that it lay behind came after it was sent, and so will do.
-        let needs_new_byte = !was_behind || self.previous.index < forgotten;
+        let needs_new_byte = deletes_after_silence || self.previous.index < forgotten;
         needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO))
     }
 
@@ -138,7 +143,7 @@ impl Fence {
             connection: connection.0,
             opened: self.opened,
             quiet_since: self.quiet_since.tick,
-            spoke: self.previous.tick,
+            spoke: self.previous.tick.max(self.opened),
             arrived: self.last.tick,
             present: self.present.tick,
         }

@@ -19,8 +19,8 @@ pub enum Rule {
     JudgeAgain,
     /// A commit that waits for its probe already fences those that arrive after it.
     WaitingCommitsFence,
-    /// The client's part: it sends no request before the broker has answered on that connection.
-    Handshake,
+    /// A new connection shows nothing of its client, since it may arrive as late as its request.
+    OpeningShowsNothing,
 }
 
 #[derive(Clone, Copy)]
@@ -177,11 +177,10 @@ impl Model for LateRequests {
         let Connection { is_accepted, is_closed, .. } = *connection;
         match (step, connection.stage) {
             (Step::Accept, _) if !is_accepted => {
-                (connection.is_accepted, connection.present) = (true, state.clock)
+                connection.is_accepted = true;
+                connection.present = if self.has(Rule::OpeningShowsNothing) { 0 } else { state.clock };
             }
-            (Step::Send(value), Stage::Idle)
-                if may_send && !is_closed && (is_accepted || !self.has(Rule::Handshake)) =>
-            {
+            (Step::Send(value), Stage::Idle) if may_send && !is_closed => {
                 state.sent += 1;
                 connection.stage = Stage::Sent(Request { number: state.sent, value });
             }

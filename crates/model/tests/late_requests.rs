@@ -25,5 +25,5 @@ needs! {
     a_change_can_be_overtaken_during_its_probe: JudgeAgain, CHANGES;
     a_commit_can_be_overtaken_during_its_probe: JudgeAgain, COMMITS;
     a_late_commit_can_arrive_while_the_later_one_waits: WaitingCommitsFence, COMMITS;
-    a_connection_that_arrives_with_its_request_cannot_be_fenced: Handshake, CHANGES;
+    a_connection_can_arrive_as_late_as_its_request: OpeningShowsNothing, CHANGES;
 }

@@ -63,6 +63,13 @@ fn they_are_one_also_if_the_topic_has_since_got_a_codec_or_another_type_of_times
     retry_after_the_deletion(&brokers_time, &[]);
 }
 
+/// A known bug: `journal/bug-retry-across-a-change-of-form.md`.
+#[test]
+#[should_panic(expected = "only the retry is recognised")]
+fn and_if_it_has_left_a_codec() {
+    retry_after_the_deletion(&[("compression.type", "zstd")], &[]);
+}
+
 fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
     let short_and = |others: &[(&str, &str)]| {
         let settings = [("retention.bytes", "4096"), ("segment.bytes", "4096")].iter().chain(others);
@@ -77,5 +84,5 @@ fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
     assert!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.start() >= 2);
     cluster.commit(short_and(after));
     let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
-    assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())]);
+    assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())], "only the retry is recognised");
 }

@@ -97,7 +97,8 @@ async fn go_on_without_one(sim: &Sim, dice: &mut Dice, backups: &[Backup], is_un
                 );
             }
         }
-        sim.within(secs(15), "an operator can say that a broker is gone", sim.go_on_without(absent)).await;
+        let limit = secs(15) + sim.world().past_is_heard_for();
+        sim.within(limit, "an operator can say that a broker is gone", sim.go_on_without(absent)).await;
     }
     sim.expect_progress().await;
 }

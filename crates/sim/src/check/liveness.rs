@@ -176,6 +176,7 @@ impl World {
         };
         self.process(broker).is_some_and(runs)
             && machine.metadata_lag.is_zero()
+            && self.now >= self.hears_the_past_until(broker)
             && machine.starvation.is_none()
             && machine.devices.iter().all(|device| device.is_well())
     }

@@ -24,6 +24,7 @@ impl Sim {
     /// A member that is catching up takes the time that it needs: the 15 s begin anew whenever its log grows.
     pub async fn expect_progress(&self) {
         let (mut since, mut caught_up) = (self.now(), 0);
+        since += self.world().past_is_heard_for();
         let known: Vec<_> = {
             let (partitions, world) = (self.partitions(), self.world());
             partitions.iter().filter_map(|it| Some((world.id_of(it)?, world.checks.ledger.end(it)))).collect()
@@ -32,9 +33,8 @@ impl Sim {
             let Some(wait) = self.world().needless_wait(&known) else { return };
             let held = self.world().held_by_suspects_that_lag();
             if std::mem::replace(&mut caught_up, held) < held {
-                since = self.now();
+                since = since.max(self.now());
             }
-            since = since.max(self.world().network.lags_until);
             if self.now() > since + NEW_LEADER_WITHIN {
                 broken!(Progress, "after {NEW_LEADER_WITHIN:?} with no new fault, {wait}");
             }

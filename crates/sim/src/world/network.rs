@@ -54,8 +54,8 @@ pub struct Network {
     cuts: Vec<Vec<Option<Cut>>>,
     /// When a stream from the one to the other last hung at a cut.
     hung_at: BTreeMap<(BrokerId, BrokerId), Duration>,
-    /// When the last message arrives that was sent to a broker whose metadata lagged. That fault lasts until then.
-    pub lags_until: Duration,
+    /// By receiver and its run: when the last message arrives that was sent while its metadata lagged.
+    lagging: BTreeMap<(BrokerId, Incarnation), Duration>,
 }
 
 impl Network {
@@ -64,7 +64,7 @@ impl Network {
             weather: Weather::default(),
             cuts: vec![vec![None; brokers]; brokers],
             hung_at: BTreeMap::new(),
-            lags_until: Duration::ZERO,
+            lagging: BTreeMap::new(),
         }
     }
 
@@ -136,6 +136,18 @@ pub enum Cargo {
 }
 
 impl World {
+    /// Until then the broker hears what was sent to its earlier runs, and so takes dead peers for live ones.
+    pub fn hears_the_past_until(&self, broker: BrokerId) -> Duration {
+        let run = self.process(broker).map(|it| it.incarnation);
+        let earlier = self.network.lagging.iter().filter(|&(&(to, its), _)| to == broker && Some(its) != run);
+        earlier.map(|(_, &last)| last).max().unwrap_or_default()
+    }
+
+    pub fn past_is_heard_for(&self) -> Duration {
+        let running = self.brokers().filter(|&it| self.process(it).is_some());
+        running.map(|it| self.hears_the_past_until(it)).max().unwrap_or_default().saturating_sub(self.now)
+    }
+
     /// Whether anything that one of these brokers sent to any other may still arrive.
     pub fn has_packets_from(&self, senders: &[BrokerId]) -> bool {
         self.agenda.events().any(|event| {
@@ -151,8 +163,11 @@ impl World {
             Cargo::Message(_, bytes) => {
                 self.fingerprint.write(bytes);
                 let metadata_lag = self.machine(to).metadata_lag;
-                if !metadata_lag.is_zero() {
-                    self.network.lags_until = self.network.lags_until.max(self.now + metadata_lag);
+                if let Some(run) =
+                    self.process(to).filter(|_| !metadata_lag.is_zero()).map(|it| it.incarnation)
+                {
+                    let last = self.network.lagging.entry((to, run)).or_default();
+                    *last = (self.now + metadata_lag).max(*last);
                 }
                 lag += metadata_lag;
             }

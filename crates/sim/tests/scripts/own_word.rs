@@ -217,7 +217,7 @@ fn a_reverted_leader_learns_of_it_from_a_follower_and_cuts_nothing() {
     }
 }
 
-/// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
+/// A limit: `journal/bug-reverted-machine-stays-trusted.md`.
 #[test]
 #[should_panic(expected = "the reverted copy does not lead")]
 fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {

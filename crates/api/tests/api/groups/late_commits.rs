@@ -217,3 +217,12 @@ fn an_outsider_whose_pool_has_grown_waits_only_once() {
         assert!(takes(&mut cluster, client, &as_outsider(offset)));
     }
 }
+
+#[test]
+fn a_commit_is_fenced_although_its_connection_arrives_as_late() {
+    let mut cluster = cluster(1);
+    commit_anew(&mut cluster, 0, &as_outsider(20));
+    let late = cluster.connect(0);
+    send_late(&mut cluster, late, 9, &as_outsider(10));
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
+}
