@@ -144,6 +144,7 @@ impl Visit {
         let result = result.and_then(|agreement| {
             let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
             stream.deregister(registry)?;
+            stream.tune()?;
             stream.give_up_after(give_up_after(lane))?;
             Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself, checks_clients })
         });
