@@ -93,6 +93,10 @@ impl Stream {
         socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)).with_retries(6))
     }
 
+    pub fn is_tuned(&self) -> bool {
+        self.socket.tcp.nodelay().unwrap_or(true)
+    }
+
     /// Breaks once the other machine has acknowledged nothing for this long, instead of retrying ever more rarely for a
     /// quarter of an hour. Linux counts the time of a closed window too, so the owner must [mind](Self::mind_window) that.
     pub fn give_up_after(&mut self, patience: Duration) -> io::Result<()> {

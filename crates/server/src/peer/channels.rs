@@ -43,6 +43,7 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(stream: Stream, address: SocketAddr, agreement: Agreement) -> Self {
+        debug_assert!(stream.is_tuned(), "small frames would wait for acknowledgements");
         let (framed, (arrived, outcome, has_progressed, unsealed)) =
             (Framed::new(stream), Default::default());
         let seals = agreement.seals;

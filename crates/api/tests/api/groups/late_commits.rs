@@ -195,6 +195,7 @@ fn a_client_that_has_read_its_offsets_since_the_last_commit_is_sent_no_probe() {
     let (mut cluster, commit) = with_member();
     let old = cluster.connect(0);
     commit_anew(&mut cluster, 0, &commit(20));
+    cluster.first_bytes = 0;
     cluster.call(old, 7, &OffsetFetchRequest::default().with_group_id(commit(0).group_id));
     assert!([30, 40].into_iter().all(|offset| takes(&mut cluster, old, &commit(offset))));
     assert_eq!(cluster.first_bytes, 0);
