@@ -18,7 +18,6 @@ awaits its confirmation. A session's answer leaves the partition out. A throttle
 | -1 also when other partitions have filled the response | That is most partitions of a consumer with a backlog, and librdkafka's figure of lag comes from that field. Kafka names them with their high watermarks, so every client that asks for several must bear it. A fetch of one partition cannot be filled by others. |
 
 **Tests.** The cases `empty-answer-under-a-quota` and `empty-answer-from-a-slow-disk` follow brod's rule. They skipped 32 of 5,000 and 21 of 1,000 records before, and none now. Every fetch of one partition in the simulator is held to the rule.
-brod itself was not run again.
 
 ## A replay that seemed to hang
 
@@ -31,3 +30,6 @@ Each figure is from one run of 45 s on a busy machine.
 | With this fix | 178,530 | 0 | 0 |
 
 Nothing hung, but the old broker was five times slower. By reading, each skipped offset asks for a new cold read while the last is still queued, so once the queue is a second long it keeps itself long. A moment of slow reads could so have made that replay crawl.
+
+We then ran brod itself, at its commit `1851872`, on 800 partitions of 150 records, with one and three brokers and a restart before every third run. All 24 runs on `cfeff3c` finished, and so did all but one of 18 with this fix, and none skipped a record.
+In that one a leader moved while brod was subscribing. `brod:subscribe` returned `not_leader_for_partition`, which it does not retry, and our program waited for that partition until its own time-out. That would look like the hang, and is the program's fault. Whether it was the cause cannot be shown.

@@ -48,4 +48,3 @@ or if its topic was deleted and made anew during its connection's silence. These
 
 The first form took a client to be there when its connection opened. The model showed that this fails if the client sends without waiting for any answer, since the end of TCP's handshake can then be as late as the request.
 We took that for a second limit, until writing down its two histories showed that a probe tells them apart. An opening now shows nothing. That costs stock clients no round trip to their broker, since their first change acknowledges the answer to ApiVersions.
-It can cost that change a second trip to the controller.

@@ -805,10 +805,12 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `late_commits` | A member's late commit may now be refused, where it had to be dropped. | Not yet checked. |
 | `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | Not yet checked. |
 | The model of histories | Its assumption left out records that were read but not acknowledged ([why](histories.md#wrong-guesses)). | Not yet checked. |
-| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. | Not yet checked. |
+| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. The late mount also sets `min.insync.replicas`, since it writes while a broker is down (9455). | Not yet checked. |
 | The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | Not yet checked. |
 | The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Not yet checked. |
 | The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
+| The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Not yet checked. |
+| `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | Not yet checked. |
 | The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
 
 ## What we learnt

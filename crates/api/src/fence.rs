@@ -105,6 +105,8 @@ impl Fence {
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
+        // A client that has never been present would be fenced by any decision, which takes the controller a trip to say.
+        let forgotten = forgotten.max(1);
         let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
         let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences

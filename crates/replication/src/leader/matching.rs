@@ -23,6 +23,8 @@ pub struct Matching {
     alike_until: Offset,
     /// `None` while the follower has yet to answer.
     shown: Option<Fingerprints>,
+    /// A follower that does not show what it is asked for is not asked again.
+    asked_from: Option<Offset>,
 }
 
 enum Finding {
@@ -47,6 +49,7 @@ impl Matching {
             };
             let Some(ours) = Fingerprints::read(cx, id, next) else { return Finding::Loading };
             let until = ours.until.min(shown.until);
+            self.asked_from = None;
             let differs = |its: &&Fingerprint| {
                 // What we have compacted is committed, so a follower that counts has confirmed it.
                 let is_unproven = !counts && its.base >= theirs.committed && ours.batches.is_some();
@@ -91,8 +94,14 @@ impl Leader {
         if let Some(follower) = self.follower(with) {
             // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
             let from = committed.saturating_sub(Offset::from(!follower.counts() && can_both_read(cx, with)));
-            follower.matching =
-                Some(Box::new(Matching { session, theirs, from, alike_until: from, shown: None }));
+            follower.matching = Some(Box::new(Matching {
+                session,
+                theirs,
+                from,
+                alike_until: from,
+                shown: None,
+                asked_from: None,
+            }));
         }
     }
 
@@ -143,10 +152,11 @@ impl Leader {
                 mark!("replication: a follower's batch is not found at the leader");
                 self.part_with(cx, with, session, theirs, Some(offset));
             }
+            Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
                 mark!("replication: a follower is asked to show more of its batches");
                 cx.links.send(with, &Message::ToFollower(session, FromLeader::Show(matching.alike_until)));
-                matching.shown = None;
+                (matching.shown, matching.asked_from) = (None, Some(matching.alike_until));
                 follower.matching = Some(matching);
             }
             Finding::Loading => {

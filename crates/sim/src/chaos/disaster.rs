@@ -121,6 +121,9 @@ impl Disaster<'_> {
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
         // A broker that reports from a blank disk is not waited for, though its own may only be unmounted.
         let hears_every_disk = self.kind == Kind::OldOrBlankLogs && unmounted.is_empty() && !is_unattended;
+        if hears_every_disk {
+            survivors.count_outsiders_for_what_they_know();
+        }
         let is_impatient = self.dice.chance(0.2) || self.strands_a_copy();
         self.return_in_turn(late, is_impatient).await;
         for disk in unmounted {

@@ -20,7 +20,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
     let (dice, late) = (&mut sim.dice(), replicas[0]);
-    let config = keeping_all(&[("segment.bytes", "2048")]);
+    let config = keeping_all(&[("segment.bytes", "2048"), ("min.insync.replicas", "2")]);
     let partition = &sim.create_partition_with("precious", replicas, &config).await;
     write(sim, dice, partition).await;
     let start = dice.between(0, sim.world().checks.ledger.end(partition) as u64);

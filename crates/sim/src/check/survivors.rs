@@ -45,6 +45,7 @@ pub struct Survivors {
     held: BTreeMap<BrokerId, BTreeMap<Placed, bool>>,
     /// The run itself has taken away the last copy of these.
     taken_away: BTreeSet<Placed>,
+    outsiders_must_know: bool,
 }
 
 impl Survivors {
@@ -69,12 +70,18 @@ impl Survivors {
             replicas,
             held: BTreeMap::new(),
             taken_away: BTreeSet::new(),
+            outsiders_must_know: false,
         }
     }
 
     /// Once it is given up, a replica that was out of sync may be outvoted by copies that are old and cannot be known to be.
     pub fn count_only_in_sync(&mut self) {
         self.replicas = self.topic.partitions().map(|(id, it)| (id, it.in_sync().collect())).collect();
+    }
+
+    /// If every in-sync disk has forgotten unseen, one that was out of sync can object only by what it knows to be committed.
+    pub fn count_outsiders_for_what_they_know(&mut self) {
+        self.outsiders_must_know = true;
     }
 
     /// To be called whenever the broker is about to start on another disk.
@@ -136,7 +143,14 @@ impl Survivors {
                 if known_committed.is_some() && !set_aside.contains(placed) && !is_excused {
                     broken!(NoSilentLoss, "{what} survived the disaster, and was then destroyed");
                 }
-                let holds = |broker: &BrokerId| self.held[broker].contains_key(placed);
+                let was_in_sync = |broker| {
+                    self.topic.partitions().any(|(its, it)| its == id && it.in_sync().any(|it| it == broker))
+                };
+                let holds = |broker: &BrokerId| {
+                    self.held[broker]
+                        .get(placed)
+                        .is_some_and(|&knows| knows || !self.outsiders_must_know || was_in_sync(*broker))
+                };
                 if self.replicas[&id].iter().any(holds) && demands.serves_survivors {
                     broken!(Durability, "{what} survived, but was outvoted by blank or old disks");
                 }
