@@ -12,4 +12,4 @@ Peers need the quick time-out, to dial again soon after a cut. So twice a second
 
 The case `client-that-does-not-read-is-reset` takes 150 s, so CI does not run it. `stream::tests` shows a socket that is minded outlasting one that is not.
 
-**The fix brought a bug.** It left Nagle's algorithm on for dialled connections between brokers, so a confirmation could wait 40 ms. No test noticed. brod took 24 to 27 s to subscribe to 800 partitions, where it took 5 to 9 s on `cfeff3c`. A channel now asserts that its socket is tuned.
+**The fix brought a bug.** It left Nagle's algorithm on for dialled connections between brokers, so a confirmation could wait 40 ms. No test noticed. brod took 24 to 30 s to subscribe to 800 partitions, where it took 5 to 9 s on `cfeff3c`. A channel now asserts that its socket is tuned.

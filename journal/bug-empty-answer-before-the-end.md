@@ -31,5 +31,5 @@ Each figure is from one run of 45 s on a busy machine.
 
 Nothing hung, but the old broker was five times slower. By reading, each skipped offset asks for a new cold read while the last is still queued, so once the queue is a second long it keeps itself long. A moment of slow reads could so have made that replay crawl.
 
-We then ran brod itself, at its commit `1851872`, on 800 partitions of 150 records, with one and three brokers and a restart before every third run. All 24 runs on `cfeff3c` finished, and so did all but one of 18 with this fix, and none skipped a record.
+We then ran brod itself, at its commit `1851872`, on 800 partitions of 150 records, with one and three brokers and a restart before every third run. All 24 runs on `cfeff3c` finished, and so did all but one of 24 with this fix, and none skipped a record.
 In that one a leader moved while brod was subscribing. `brod:subscribe` returned `not_leader_for_partition`, which it does not retry, and our program waited for that partition until its own time-out. That would look like the hang, and is the program's fault. Whether it was the cause cannot be shown.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../docs/known-issues.md).
 
-## Fixed (287)
+## Fixed (292)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [clocks-wrong-together](bug-clocks-wrong-together.md),
@@ -37,8 +37,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](bug-successor-forgets-the-blackout.md),
   [survivor-is-not-asked](bug-survivor-is-not-asked.md), [timestamps-stand-still](bug-timestamps-stand-still.md),
   [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
-  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md),
-  [zeroed-journal](bug-zeroed-journal.md).
+  [two-flipped-bits](bug-two-flipped-bits.md), [two-histories-one-epoch](bug-two-histories-one-epoch.md), [two-old-disks-outvote](bug-two-old-disks-outvote.md),
+  [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md), [zeroed-journal](bug-zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bug-bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md),
   [compact-and-delete](bug-compact-and-delete.md), [compacted-value-returns](bug-compacted-value-returns.md),
   [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),
@@ -48,10 +48,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drained-too-soon](bug-drained-too-soon.md), [empty-answer-before-the-end](bug-empty-answer-before-the-end.md), [empty-last-batch](bug-empty-last-batch.md),
   [epoch-ends-too-early](bug-epoch-ends-too-early.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md),
   [eviction-without-evicting](bug-eviction-without-evicting.md), [expired-records-return](bug-expired-records-return.md),
-  [false-truncation](bug-false-truncation.md), [floor-in-a-gap](bug-floor-in-a-gap.md), [follow-from-too-early](bug-follow-from-too-early.md),
-  [follow-new-partition](bug-follow-new-partition.md), [force-acts-on-old-risk](bug-force-acts-on-old-risk.md),
-  [force-understates-loss](bug-force-understates-loss.md), [given-up-record-returns](bug-given-up-record-returns.md),
-  [greatest-time-gone](bug-greatest-time-gone.md), [group-hides-refusal](bug-group-hides-refusal.md),
+  [false-loss-alarms](bug-false-loss-alarms.md), [false-truncation](bug-false-truncation.md), [floor-in-a-gap](bug-floor-in-a-gap.md),
+  [follow-from-too-early](bug-follow-from-too-early.md), [follow-new-partition](bug-follow-new-partition.md),
+  [force-acts-on-old-risk](bug-force-acts-on-old-risk.md), [force-understates-loss](bug-force-understates-loss.md),
+  [given-up-record-returns](bug-given-up-record-returns.md), [greatest-time-gone](bug-greatest-time-gone.md), [group-hides-refusal](bug-group-hides-refusal.md),
   [groups-vanish-while-moving](bug-groups-vanish-while-moving.md), [hidden-topic-expels](bug-hidden-topic-expels.md),
   [joins-another-cluster](bug-joins-another-cluster.md), [json-mangles-bytes](bug-json-mangles-bytes.md),
   [lease-outlasts-a-suspension](bug-lease-outlasts-a-suspension.md), [long-key-refused](bug-long-key-refused.md), [lost-assignment](bug-lost-assignment.md),
@@ -61,8 +61,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [own-epoch-ends-too-late](bug-own-epoch-ends-too-late.md), [pattern-then-acl](bug-pattern-then-acl.md), [policy-change](bug-policy-change.md),
   [quota-refuses-writes](bug-quota-refuses-writes.md), [recreated-for-producer](bug-recreated-for-producer.md),
   [removed-file-raises-alarm](bug-removed-file-raises-alarm.md), [restart-forgets-damage](bug-restart-forgets-damage.md),
-  [right-password-called-wrong](bug-right-password-called-wrong.md), [seed-is-replaced](bug-seed-is-replaced.md),
-  [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [slow-answers-stamp-early](bug-slow-answers-stamp-early.md),
+  [restore-strands-consumers](bug-restore-strands-consumers.md), [right-password-called-wrong](bug-right-password-called-wrong.md),
+  [seed-is-replaced](bug-seed-is-replaced.md), [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [slow-answers-stamp-early](bug-slow-answers-stamp-early.md),
   [stale-delete-records](bug-stale-delete-records.md), [stale-descriptions](bug-stale-descriptions.md),
   [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md), [static-member-stays](bug-static-member-stays.md),
   [status-misjudges-damage](bug-status-misjudges-damage.md), [unawaited-write-dropped](bug-unawaited-write-dropped.md),
@@ -75,16 +75,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](bug-dead-member-outlives-moves.md),
   [delay-finer-than-the-clock](bug-delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](bug-deletion-on-full-disk-hangs.md),
   [demoted-while-moving](bug-demoted-while-moving.md), [deposed-leader-awaits-an-answer](bug-deposed-leader-awaits-an-answer.md),
-  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md), [follow-after-grow](bug-follow-after-grow.md),
-  [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md), [full-then-retention](bug-full-then-retention.md),
-  [heartbeat-while-loading-ends-aiokafka](bug-heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](bug-hung-leader-elected-again.md),
-  [idle-leader-stays](bug-idle-leader-stays.md), [interface-made-anew](bug-interface-made-anew.md),
-  [lone-successor-never-compacts](bug-lone-successor-never-compacts.md), [lone-successor-stalls-java-consumer](bug-lone-successor-stalls-java-consumer.md),
-  [lying-peer-panics](bug-lying-peer-panics.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
-  [many-batches-of-one-producer](bug-many-batches-of-one-producer.md), [move-to-full-disk](bug-move-to-full-disk.md),
-  [moving-leader-stays](bug-moving-leader-stays.md), [new-voter-is-not-answered](bug-new-voter-is-not-answered.md),
-  [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
-  [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
+  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [far-admin-row-times-out](bug-far-admin-row-times-out.md), [few-files](bug-few-files.md),
+  [follow-after-grow](bug-follow-after-grow.md), [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md),
+  [full-then-retention](bug-full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](bug-heartbeat-while-loading-ends-aiokafka.md),
+  [hung-leader-elected-again](bug-hung-leader-elected-again.md), [idle-leader-stays](bug-idle-leader-stays.md),
+  [interface-made-anew](bug-interface-made-anew.md), [lone-successor-never-compacts](bug-lone-successor-never-compacts.md),
+  [lone-successor-stalls-java-consumer](bug-lone-successor-stalls-java-consumer.md), [lying-peer-panics](bug-lying-peer-panics.md),
+  [many-acls-slow-restart](bug-many-acls-slow-restart.md), [many-batches-of-one-producer](bug-many-batches-of-one-producer.md),
+  [move-to-full-disk](bug-move-to-full-disk.md), [moving-leader-stays](bug-moving-leader-stays.md),
+  [new-voter-is-not-answered](bug-new-voter-is-not-answered.md), [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md),
+  [nobody-freezes](bug-nobody-freezes.md), [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md), [promise-displaces-follow](bug-promise-displaces-follow.md),
   [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md),
   [routers-address](bug-routers-address.md), [skip-never-fills](bug-skip-never-fills.md), [slow-consumer-starves](bug-slow-consumer-starves.md),
@@ -135,24 +135,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](bug-upgrade-never-run.md), [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md),
   [young-gap](bug-young-gap.md).
 
-## Partly fixed (29)
+## Partly fixed (22)
 
-- **Lost data:** [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md),
-  [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md), [two-histories-one-epoch](bug-two-histories-one-epoch.md),
-  [two-old-disks-outvote](bug-two-old-disks-outvote.md).
-- **Wrong answers:** [abandoned-commit](bug-abandoned-commit.md), [false-loss-alarms](bug-false-loss-alarms.md).
-- **Crashes and hangs:** [far-admin-row-times-out](bug-far-admin-row-times-out.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
-  [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md),
-  [restore-strands-consumers](bug-restore-strands-consumers.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
+- **Crashes and hangs:** [full-cluster-stays-full](bug-full-cluster-stays-full.md), [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md),
+  [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
   [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
 - **Security holes:** [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
   [many-users-stop-writes](bug-many-users-stop-writes.md), [nobody-locks-out](bug-nobody-locks-out.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
 - **Other broken promises:** [busy-partition-never-catches-up](bug-busy-partition-never-catches-up.md), [flood-refuses-writes](bug-flood-refuses-writes.md),
   [placement-leaves-a-gap](bug-placement-leaves-a-gap.md), [proposed-without-controller](bug-proposed-without-controller.md),
-  [rare-seeds-stall](bug-rare-seeds-stall.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
-  [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
-  [starved-failover-is-late](bug-starved-failover-is-late.md), [unlisted-client-waits](bug-unlisted-client-waits.md).
+  [rare-seeds-stall](bug-rare-seeds-stall.md), [retry-across-a-change-of-form](bug-retry-across-a-change-of-form.md),
+  [slow-and-lossy-leader](bug-slow-and-lossy-leader.md), [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md),
+  [sometimes-in-time](bug-sometimes-in-time.md), [starved-failover-is-late](bug-starved-failover-is-late.md),
+  [unlisted-client-waits](bug-unlisted-client-waits.md).
 
 ## Tried without success (2)
 
@@ -175,11 +171,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [locked-status-after-blackout](bug-locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](bug-newcomer-waits-behind-a-flood.md),
   [other-clients-wait](bug-other-clients-wait.md).
 
-## Limits that no broker can lift (6)
+## Limits that no broker can lift (9)
 
-- **Lost data:** [kafkajs-skips-records](bug-kafkajs-skips-records.md), [lone-voter-forks](bug-lone-voter-forks.md), [rollback-unseen](bug-rollback-unseen.md),
-  [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [librdkafka-rereads](bug-librdkafka-rereads.md), [new-epoch-stores-twice](bug-new-epoch-stores-twice.md).
+- **Lost data:** [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](bug-kafkajs-skips-records.md),
+  [lone-voter-forks](bug-lone-voter-forks.md), [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md),
+  [rollback-unseen](bug-rollback-unseen.md), [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
+- **Wrong answers:** [abandoned-commit](bug-abandoned-commit.md), [librdkafka-rereads](bug-librdkafka-rereads.md),
+  [new-epoch-stores-twice](bug-new-epoch-stores-twice.md).
 
 ## Not bugs (3)
 

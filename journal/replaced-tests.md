@@ -811,6 +811,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
 | The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Not yet checked. |
 | `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | Not yet checked. |
+| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | Not yet checked. |
 | The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
 
 ## What we learnt

@@ -25,6 +25,8 @@ const YOUTH: Duration = Duration::from_secs(1);
 /// TCP sends a lost close again once the request before it is acknowledged, which takes a round trip and up to 40 ms.
 const CHANGE_AWAITS_CLOSE: Duration = Duration::from_millis(200);
 const COMMIT_AWAITS_CLOSE: Duration = Duration::from_millis(500);
+/// A handler that runs after a probe is charged to nobody.
+const LARGEST_PROBED_AHEAD: usize = 64 << 10;
 
 /// A moment of this broker's run, by each order that fences go by.
 #[derive(Clone, Copy)]
@@ -106,7 +108,7 @@ impl Fence {
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
         // A client that has never been present would be fenced by any decision, which takes the controller a trip to say.
-        let forgotten = forgotten.max(1);
+        let forgotten = forgotten.max(u64::from(request.memory() <= LARGEST_PROBED_AHEAD));
         let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
         let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences

@@ -233,10 +233,11 @@ impl Api {
     fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut Replicas) {
         self.errands.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
-        if let Some((handler, to)) = self.probed.remove(&connection)
+        if let Some((handler, mut to)) = self.probed.remove(&connection)
             && let Some(fence) = self.connections.fence(connection)
         {
             self.groups.sender = fence.sender(connection);
+            to.present_at = present.index;
             self.run(handler, Call { now, replicas, to });
         }
     }

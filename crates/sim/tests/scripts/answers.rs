@@ -198,6 +198,7 @@ fn a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins()
         sim.resume(A);
         let has_rejoined = || sim.image().broker(A).is_some_and(|it| it.incarnation() != run && it.draining);
         sim.expect(FAILOVER, "it registers as a new broker, and stays drained", has_rejoined).await;
+        sim.expect(secs(1), "it hears of that", || sim.image_of(A).is_some_and(|it| it.index > 0)).await;
         sim.cancel_drain(A).await.unwrap();
         assert!(!sim.image().broker(A).unwrap().draining);
     });
