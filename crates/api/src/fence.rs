@@ -48,7 +48,7 @@ pub(crate) struct Probe {
 
 /// Writes pass it by, and count neither as requests nor as answers here.
 pub(crate) struct Fence {
-    opened: Tick,
+    pub opened: Point,
     pub present: Point,
     /// When the last request went in, and the one before it.
     last: Point,
@@ -71,7 +71,7 @@ impl Fence {
     pub fn new(now: Point) -> Self {
         let never = Point { index: 0, tick: Tick::default(), ..now };
         Self {
-            opened: now.tick,
+            opened: now,
             present: never,
             last: now,
             previous: never,
@@ -107,8 +107,6 @@ impl Fence {
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
-        // A client that has never been present would be fenced by any decision, which takes the controller a trip to say.
-        let forgotten = forgotten.max(u64::from(request.memory() <= LARGEST_PROBED_AHEAD));
         let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
         let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences
@@ -116,7 +114,17 @@ impl Fence {
             || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
         // The answer to a request that it lay behind came after it was sent, and so will do.
         let needs_new_byte = deletes_after_silence || self.previous.index < forgotten;
-        needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO))
+        let probe = needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO));
+        probe.or_else(|| self.probe_of_opening(request))
+    }
+
+    /// Until its client has been present, any decision would fence the request, which takes the controller a trip to say.
+    fn probe_of_opening(&self, request: &Request) -> Option<Probe> {
+        let is_due = request.requires_echo()
+            && self.present.index < self.opened.index
+            && request.memory() <= LARGEST_PROBED_AHEAD;
+        let sends_first_byte = self.previous.index < self.opened.index;
+        is_due.then_some(Probe { shows: self.opened, sends_first_byte, ends_after: self.last.at })
     }
 
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
@@ -145,9 +153,9 @@ impl Fence {
     pub fn sender(&self, connection: ConnectionId) -> Sender {
         Sender {
             connection: connection.0,
-            opened: self.opened,
+            opened: self.opened.tick,
             quiet_since: self.quiet_since.tick,
-            spoke: self.previous.tick.max(self.opened),
+            spoke: self.previous.tick.max(self.opened.tick),
             arrived: self.last.tick,
             present: self.present.tick,
         }

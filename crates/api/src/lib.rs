@@ -237,7 +237,8 @@ impl Api {
             && let Some(fence) = self.connections.fence(connection)
         {
             self.groups.sender = fence.sender(connection);
-            to.present_at = present.index;
+            // A later decision must still fence it, since the socket may be a proxy's.
+            to.present_at = to.present_at.max(fence.opened.index);
             self.run(handler, Call { now, replicas, to });
         }
     }
