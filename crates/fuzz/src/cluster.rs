@@ -282,6 +282,7 @@ impl<'a> Cluster<'a> {
                 | DataOutput::CheckPassword(_)
                 | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
+                DataOutput::DialBulk(address) => self.tell_data(broker, DataInput::BulkDialed(address, None)),
                 DataOutput::LinkSend(LinkId(end), frame) => {
                     if let Some(&far) = self.links.get(&(end ^ 1)) {
                         let frame = (self.meddle)(Wire::Replication, frame.to_bytes());

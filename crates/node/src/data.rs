@@ -41,6 +41,10 @@ pub enum DataInput {
     LinkProgress(LinkId),
     LinkDown(LinkId),
     DialFailed(SocketAddr),
+    /// Answers [`DataOutput::DialBulk`].
+    BulkDialed(SocketAddr, Option<LinkId>),
+    /// From any bulk connection that another broker has dialled.
+    BulkFrame(Bytes),
     Disk(Done),
     CheckedPassword(api::CheckedPassword),
     Control(ToData),
@@ -62,6 +66,8 @@ pub enum DataOutput {
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
+    /// For old data, which goes one way. It is used as a link is, and must be hung up even once it is down.
+    DialBulk(SocketAddr),
     LinkSend(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),
@@ -131,6 +137,8 @@ impl DataPlane {
             DataInput::LinkProgress(link) => replicas.handle_link_progress(now, link),
             DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
             DataInput::DialFailed(address) => replicas.handle_dial_failed(now, address),
+            DataInput::BulkDialed(address, link) => replicas.handle_bulk_dialed(now, address, link),
+            DataInput::BulkFrame(frame) => replicas.handle_bulk_frame(now, frame),
             DataInput::Disk(done) => replicas.handle_disk(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
@@ -199,6 +207,7 @@ impl DataPlane {
         outputs.append(&mut self.outputs);
         outputs.extend(self.from_replicas.drain(..).map(|output| match output {
             replication::Output::Dial(address) => DataOutput::Dial(address),
+            replication::Output::DialBulk(address) => DataOutput::DialBulk(address),
             replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
             replication::Output::Hangup(link) => DataOutput::Hangup(link),
             replication::Output::Disk(job) => DataOutput::Disk(job),

@@ -7,6 +7,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender
 use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
+use crate::catch_up::Pace;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
@@ -18,6 +19,7 @@ pub struct Context {
     pub image: Image,
     pub store: Store,
     pub links: Links,
+    pub pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
     pub controller: Option<BrokerId>,

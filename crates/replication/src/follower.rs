@@ -207,6 +207,13 @@ impl Follower {
         Ok(())
     }
 
+    /// A transfer has added segments to the log.
+    pub fn handle_adoption(&mut self, cx: &mut Context, high_watermark: Offset) {
+        self.commit(cx, high_watermark);
+        cx.store.save_commit(self.session.partition);
+        self.confirm_when_synced(cx);
+    }
+
     /// An arriving replica leaves the last room to new writes. The controller begins only moves that fit, but it
     /// hears of the disk seconds late, or may be gone.
     fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {

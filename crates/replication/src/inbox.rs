@@ -23,6 +23,7 @@ impl Replicas {
 
     pub fn handle_link_down(&mut self, now: Now, link: LinkId) {
         self.set_time(now);
+        self.handle_bulk_down(link);
         self.cx.links.closed(link, &self.cx.clock);
         self.cx.links.review(&self.cx.clock);
     }
@@ -162,6 +163,7 @@ impl Replicas {
                     cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
                 }
                 Message::Mending(session, said) => self.handle_mending(from, session, said),
+                Message::Transfer(session, number, said) => self.handle_transfer(from, session, number, said),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

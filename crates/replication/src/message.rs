@@ -55,6 +55,42 @@ pub enum Message {
         partition: PartitionId,
         index: u64,
     },
+    /// With the number that the leader has given to the transfer.
+    Transfer(Session, u64, Transfer),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    /// Once you answer, ranges will follow from your log's end, on other connections.
+    Begin,
+    /// Drop what you have not adopted.
+    End,
+    Answer(TransferAnswer),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TransferAnswer {
+    /// The ranges up to here have left my memory. That does not make them durable.
+    Written(Offset),
+    /// My log has the ranges up to `until`, and ends at `end`.
+    Adopted { until: Offset, end: Offset },
+    /// I adopt nothing more, so go on with batches.
+    Ended,
+}
+
+/// A frame on a bulk connection is this, and then batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RangeHead {
+    /// Of the leader, and of the follower.
+    pub runs: (Incarnation, Incarnation),
+    pub partition: PartitionId,
+    pub transfer: u64,
+    /// Its batches are all that end after the first of these, and by the last.
+    pub offsets: Range<Offset>,
+    pub high_watermark: Offset,
+    pub age_ms: u64,
+    pub basis: Provenance,
+    pub ends_segment: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -54,6 +54,8 @@ pub enum Notice {
 
 pub enum Output {
     Dial(SocketAddr),
+    /// A further connection, for old data.
+    DialBulk(SocketAddr),
     Send(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),

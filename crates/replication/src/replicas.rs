@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, e
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
-use crate::catch_up::Throttle;
+use crate::catch_up::{CatchUp, Pace};
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
@@ -39,7 +39,7 @@ pub struct Replicas {
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
     pub(crate) deletion_reporter: DeletionReporter,
-    pub(crate) throttle: Throttle,
+    pub(crate) catch_up: CatchUp,
     /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
     /// All of them, which may be the start of being cut off.
@@ -68,6 +68,7 @@ impl Replicas {
             image: Image::default(),
             store,
             links: Links::default(),
+            pace: Pace::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
             controller: None,
@@ -98,7 +99,7 @@ impl Replicas {
             expected_leftovers: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
-            throttle: Throttle::default(),
+            catch_up: CatchUp::default(),
             cut_off: false,
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
@@ -193,7 +194,7 @@ impl Replicas {
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(outputs);
         }
-        self.feed_laggards();
+        self.feed_laggards(outputs);
         self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
@@ -220,6 +221,7 @@ impl Replicas {
         earliest([
             unread_notices,
             self.review_at,
+            self.catch_up.due,
             self.comparison.deadline(),
             self.stride.deadline(),
             self.cx.store.deadline(),
@@ -298,6 +300,10 @@ impl Replicas {
                         Some(Role::Follower(follower)) => follower.promise_what_is_clean(&mut self.cx),
                         _ => {}
                     }
+                    continue;
+                }
+                storage::Notice::Received(id) => {
+                    self.go_on_receiving(id);
                     continue;
                 }
                 storage::Notice::SetAside(id) => {

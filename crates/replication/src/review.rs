@@ -73,6 +73,7 @@ impl Replicas {
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_echo()
             || self.deletion_reporter.needs_review()
+            || self.catch_up.needs_review()
             || self.cut_off
             || self.peers_just_fell_silent
             || cx.links.need_review()
@@ -81,6 +82,7 @@ impl Replicas {
     pub(crate) fn review(&mut self, outputs: &mut Vec<Output>) {
         self.cx.links.review(&self.cx.clock);
         self.review_isolation();
+        self.review_transfers();
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);

@@ -107,6 +107,7 @@ impl Replicas {
         self.cx.image = image.clone();
         self.cx.store.set_version(image.version);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
+        self.cx.store.set_scrub_period(image.settings().scrub_period);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
         self.cx.store.skip_set_aside_numbers(reported.unwrap_or(0));
 

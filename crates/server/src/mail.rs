@@ -16,6 +16,7 @@ use crate::peer::Channel;
 pub enum ControlMail {
     Input(ControlInput),
     Dial(SocketAddr),
+    DialBulk(SocketAddr),
     /// From a [`Probe`](crate::Probe).
     Sample(Delivery),
     /// Clients are being served.
@@ -32,6 +33,7 @@ pub enum DataMail {
     Parsed(Box<Parsed>, Duration),
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
+    Bulk(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.
     Client(Stream, SocketAddr, crate::listeners::Terms, Receipt),
     /// Back from a socket thread.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers};
+use crate::log::{History, Label, PastProducers, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -40,6 +40,7 @@ pub(crate) enum Change {
     Promise(Offset),
     /// Who has written, or will write, the records that the log has yet to get.
     Expect(History),
+    Adopt(Box<Transferred>),
 }
 
 impl Change {
@@ -56,6 +57,7 @@ impl Change {
     pub fn weight(&self) -> u64 {
         let carried = match self {
             Self::Append { batch, .. } => batch.0.len() as u64,
+            Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Expect(history) => history.bytes(),
             _ => 0,

@@ -3,7 +3,7 @@
 use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, journal, mend, probe, reads, set_aside};
+use crate::{background, compaction, journal, mend, probe, reads, set_aside, transfer};
 
 /// Lanes run side by side, so that a journal write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,6 +14,8 @@ pub enum Lane {
     Background,
     /// In any order.
     Read,
+    /// In any order. It writes the segments that other brokers send.
+    Transfer,
 }
 
 pub struct Job {
@@ -29,6 +31,8 @@ pub(crate) enum Work {
     Mend(Box<mend::Slice>),
     Probe(probe::Probe),
     Read(Box<reads::Load>),
+    Range(Box<transfer::RangeLoad>),
+    Receive(Box<transfer::Step>),
     SetAside(Box<set_aside::Part>),
 }
 
@@ -44,7 +48,8 @@ impl Job {
             | Work::Mend(_)
             | Work::SetAside(_)
             | Work::Probe(_) => Lane::Background,
-            Work::Read(_) => Lane::Read,
+            Work::Read(_) | Work::Range(_) => Lane::Read,
+            Work::Receive(_) => Lane::Transfer,
         }
     }
 
@@ -57,6 +62,8 @@ impl Job {
             Work::Mend(slice) => slice.run(disk),
             Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
+            Work::Range(load) => load.run(disk),
+            Work::Receive(step) => step.run(disk),
             Work::SetAside(part) => part.run(disk),
         }
         Done(self)

@@ -10,6 +10,8 @@
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
 //! truncation hides their end and starts another.
 //!
+//! A log that is far behind another is continued by a *transfer*, whose batches go straight to segments.
+//!
 //! Offsets that cannot be read are *damaged*. All others are served, and the segment is *mended* with a peer's batches.
 //!
 //! Records that must leave their log, but may exist nowhere else, are first *set aside* in a file of their own.
@@ -35,6 +37,7 @@ mod reads;
 mod segment;
 mod set_aside;
 mod store;
+mod transfer;
 mod trouble;
 
 pub use identity::Identity;
@@ -46,5 +49,6 @@ pub use log::{
 };
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
-pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};
+pub use store::{Health, Lookup, Notice, PlannedRange, ProducerUsage, Store, Unfitting};
+pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;

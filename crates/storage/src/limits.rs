@@ -47,6 +47,8 @@ pub struct Limits {
     pub(crate) first_scrub_pause: Duration,
     /// From the end of one scrub to the start of the next.
     pub(crate) scrub_pause: Duration,
+    /// Bytes that the scrub reads in one job.
+    pub(crate) scrub_step: u64,
     /// Free space, beyond what the store has reserved or may yet write, below which the disk counts as full.
     pub(crate) margin: u64,
 }
@@ -74,6 +76,7 @@ impl Default for Limits {
             trim_delay: Duration::from_secs(60),
             first_scrub_pause: Duration::from_secs(300),
             scrub_pause: Duration::from_secs(3600),
+            scrub_step: MB,
             margin: 8 * MB,
         }
     }
@@ -103,6 +106,7 @@ impl Limits {
             trim_delay: Duration::from_secs(3),
             first_scrub_pause: Duration::from_secs(8),
             scrub_pause: Duration::from_secs(8),
+            scrub_step: KB,
             margin: 32 * KB,
         }
     }

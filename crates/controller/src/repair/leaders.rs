@@ -1,4 +1,4 @@
-//! Giving leadership back to preferred replicas, once they have proved steady and a few at a time.
+//! Giving leadership back to preferred replicas, once they have proved steady and a share at a time.
 
 use std::mem;
 
@@ -6,12 +6,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Partition, Standing, Task};
 
-use super::{Alarm, STEADY_AFTER};
+use super::{Alarm, STEADY_AFTER, Samples};
 use crate::draft::Draft;
 use crate::words;
 
-/// Each move makes a partition's clients retry, so a step gives only this many to one broker, and to all.
+/// Each move makes a partition's clients retry, so a step gives a broker only this share of all that it should lead.
+const STEPS: u32 = 20;
+/// Or this many, if that is more.
 const STEP_PER_BROKER: Threshold<u32> = threshold!("controller: leaders given to a broker in a step", 16, 1);
+/// For all brokers together.
 const STEP: usize = 4000;
 
 #[derive(Default)]
@@ -23,7 +26,7 @@ pub struct Homecoming {
 }
 
 impl Homecoming {
-    pub(super) fn step(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
+    pub(super) fn step(&mut self, draft: &mut Draft, samples: &Samples, alarm: &mut Alarm) {
         let image = draft.image().clone();
         let earlier = mem::take(&mut self.ready);
         if !image.settings().balance_leaders {
@@ -31,6 +34,12 @@ impl Homecoming {
         }
         let is_welcome = |broker: &&Broker| alarm.is_steady(draft, broker, Task::TakeOnWork);
         let welcome: FxHashSet<BrokerId> = image.brokers().filter(is_welcome).map(Broker::id).collect();
+
+        let mut preferred = FxHashMap::<BrokerId, u32>::default();
+        for (_, partition) in image.partitions().take_while(|_| !earlier.is_empty()) {
+            *preferred.entry(partition.preferred().broker).or_default() += 1;
+        }
+        let step_of = |broker| STEP_PER_BROKER.get().max(preferred.get(&broker).map_or(0, |all| all / STEPS));
 
         let mut moved = 0;
         for (id, partition) in image.partitions() {
@@ -47,7 +56,8 @@ impl Homecoming {
             if alarm.has_passed(since + STEADY_AFTER.get())
                 && welcome.contains(&first.broker)
                 && moved < STEP
-                && candidate.gained < STEP_PER_BROKER.get()
+                && candidate.gained < step_of(first.broker)
+                && !samples.owes_compaction(first.broker, id)
             {
                 draft.change(id, partition, Partition { leader: Some(first.broker), ..partition.clone() });
                 moved += 1;

@@ -1,4 +1,4 @@
-//! Moving single copies: a bounded number at a time, only to a disk with room, and never to a worse rack than the
+//! Moving single copies: a bounded amount at a time, only to a disk with room, and never to a worse rack than the
 //! cluster has.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,12 @@ use crate::draft::Draft;
 use crate::layout::{Layout, Seat, Seats};
 use crate::reassignment;
 
-const ARRIVALS_PER_BROKER: Threshold<u32> = threshold!("controller: replicas arriving at a broker", 8, 1);
+/// A few seconds' work for a fast disk, so that it has more to do until the next survey. The brokers set the speed themselves.
+const BYTES_PER_BROKER: Threshold<u64> = threshold!("controller: bytes arriving at a broker", 4 << 30, 4 << 10);
+/// So many may arrive whatever their sizes, since one leader alone may send too slowly.
+const LEAST_ARRIVALS: u64 = 8;
+/// Even an empty replica is work for the thread that writers wait for.
+const ARRIVALS_PER_BROKER: Threshold<u32> = threshold!("controller: replicas arriving at a broker", 512, 1);
 const MOVES_IN_FLIGHT: Threshold<usize> = threshold!("controller: moves in flight", 2000, 4);
 
 #[derive(Clone, Default)]
@@ -22,6 +27,20 @@ pub struct Rack {
     size: usize,
     /// Those that may be given copies.
     pub steady: Vec<Seat>,
+}
+
+/// What is on its way to one broker.
+#[derive(Clone, Copy, Default)]
+struct Arrivals {
+    count: u32,
+    bytes: u64,
+}
+
+impl Arrivals {
+    fn add(&mut self, size: u64) {
+        self.count += 1;
+        self.bytes += size.min(BYTES_PER_BROKER.get() / LEAST_ARRIVALS);
+    }
 }
 
 pub struct Mover<'a> {
@@ -33,7 +52,7 @@ pub struct Mover<'a> {
     pub shunned: BTreeSet<(PartitionId, BrokerId)>,
     pub racks: Vec<Rack>,
     /// By seat.
-    arrivals: Vec<u32>,
+    arrivals: Vec<Arrivals>,
     in_flight: usize,
     begun: usize,
 }
@@ -47,11 +66,11 @@ impl<'a> Mover<'a> {
             racks[host.rack].size += usize::from(!host.draining);
             racks[host.rack].steady.extend(is_steady(broker).then_some(seat));
         }
-        let (mut arrivals, mut in_flight) = (vec![0; layout.hosts.len()], 0);
-        for (_, partition) in image.partitions().filter(|(_, partition)| partition.is_moving()) {
+        let (mut arrivals, mut in_flight) = (vec![Arrivals::default(); layout.hosts.len()], 0);
+        for (id, partition) in image.partitions().filter(|(_, partition)| partition.is_moving()) {
             let arriving = partition.replicas.iter().filter(|replica| replica.motion == Motion::Arriving);
             for seat in layout.seats(arriving.map(|replica| replica.broker)) {
-                arrivals[seat] += 1;
+                arrivals[seat].add(room.size(id));
             }
             in_flight += 1;
         }
@@ -94,7 +113,9 @@ impl<'a> Mover<'a> {
     }
 
     pub fn is_busy(&self, seat: Seat) -> bool {
-        self.arrivals[seat] >= ARRIVALS_PER_BROKER.get()
+        let Arrivals { count, bytes } = self.arrivals[seat];
+        mark!("controller: a move waits for the bytes that are arriving", if bytes >= BYTES_PER_BROKER.get());
+        count >= ARRIVALS_PER_BROKER.get() || bytes >= BYTES_PER_BROKER.get()
     }
 
     pub fn is_steady(&self, broker: BrokerId) -> bool {
@@ -281,7 +302,7 @@ impl<'a> Mover<'a> {
     fn count_move(&mut self, id: PartitionId, partition: &Partition, to: Seat) {
         assert!(self.has_room(id, to), "a move has room before it begins");
         self.room.book(id, self.layout.hosts[to].id);
-        self.arrivals[to] += 1;
+        self.arrivals[to].add(self.room.size(id));
         self.in_flight += usize::from(!partition.is_moving());
         self.begun += 1;
     }

@@ -103,6 +103,8 @@ fn a_flapping_broker_is_given_no_leadership() {
 #[test]
 fn a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time() {
     let mut world = world(9, 3);
+    world.sizes = world.image.partitions().map(|(id, _)| (id, 1 << 30)).collect();
+    world.report_disks();
     world.fence([4]);
     world.wait(299_000);
     assert_eq!(world.copies_begun, 0);
@@ -210,4 +212,28 @@ fn a_drained_broker_is_emptied_and_forgotten_once_it_stops() {
     world.restart([4]);
     world.run_to_rest();
     assert!(held_by(&world, 4) > 0);
+}
+
+#[test]
+fn two_thousand_small_copies_are_drained_in_a_few_surveys() {
+    let mut world = World::new(4, 3);
+    world.create(4, 1000);
+    world.run_to_rest();
+    assert_eq!(held_by(&world, 3), 2000);
+    world.admin(Admin::Drain { broker: BrokerId(3), cancel: false }).unwrap();
+    world.run(3);
+    assert_eq!(held_by(&world, 3), 0);
+}
+
+#[test]
+fn thousands_of_leaders_go_back_within_seconds_but_not_at_once() {
+    let mut world = World::new(3, 3);
+    world.create(20, 1000);
+    world.run_to_rest();
+    world.fence([1]);
+    world.restart([1]);
+    world.run(5);
+    assert!((1..2500).contains(&world.leaders().least));
+    world.run(7);
+    assert_whole(&world, 3);
 }

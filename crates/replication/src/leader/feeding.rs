@@ -1,38 +1,58 @@
 //! What a leader sends next to a follower that is behind.
 
-use shoal_base::{BrokerId, Offset, mark};
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Offset, mark};
+use shoal_metadata::Standing;
 use shoal_storage::Lookup;
 
 use super::Leader;
 use super::deletion::would_miss_tombstones;
 use super::progress::{Feed, Progress};
+use crate::catch_up::{Hurry, RANGE_BYTES};
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
 
 /// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
 /// brokers' loops for several milliseconds.
-pub const BATCH_OVERHEAD: usize = 3 << 10;
+pub const BATCH_OVERHEAD: usize = 1 << 10;
+/// A busy log always has more on disk by the time that a transfer ends, and only batches can reach its end.
+const BETWEEN_TRANSFERS: Duration = Duration::from_secs(10);
+
+/// The last transfer to a follower, which says nothing of any other session.
+#[derive(Clone, Copy)]
+pub struct LastTransfer {
+    session: Session,
+    ended_at: Option<Moment>,
+}
 
 /// What came of feeding a follower that is behind.
 pub enum Fed {
-    Piece { batches: usize, bytes: usize, rebuilding: bool, more: bool },
+    Piece { batches: usize, bytes: usize, hurry: Hurry, more: bool },
+    /// The caller must begin one, and the follower gets no batch until [`Leader::end_transfer`].
+    Transfer { session: Session, from: Offset, hurry: Hurry },
     Loading,
-    Throttled,
+    Later(Hurry),
     Nothing,
 }
 
 impl Leader {
     /// Sends a lagging follower its next piece of the log.
-    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, may_rebuild: bool) -> Fed {
+    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, least_hurry: Hurry) -> Fed {
         if !self.go_on_matching(cx, to) {
             return Fed::Loading;
         }
         let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
-        let rebuilding = follower.arriving && !follower.counts();
+        if let (Feed::Streaming { session, .. }, Some(last)) = (&follower.feed, &follower.last_transfer)
+            && (last.session, last.ended_at) == (*session, None)
+        {
+            return Fed::Nothing;
+        }
+        let (hurry, is_far_behind) = (follower.hurry(), follower.is_worth_a_transfer(cx));
         let log = cx.log(id);
         let (end, high_watermark) = (if follower.is_full { epoch_start } else { log.end() }, log.committed());
-        let purged = follower.deletions.as_ref().map_or(0, |deletions| deletions.purged);
+        let purged = follower.purged();
         let can_go_on = |sent| sent >= log.start() && !would_miss_tombstones(log, sent, purged);
         let (session, sent, told) = match &mut follower.feed {
             Feed::Streaming { session, sent, told } if can_go_on(*sent) => (session, sent, told),
@@ -42,9 +62,12 @@ impl Leader {
             }
             Feed::None | Feed::Ended { .. } | Feed::Unfit { .. } | Feed::Damaged => return Fed::Nothing,
         };
-        if rebuilding && !may_rebuild {
-            mark!("replication: a rebuild is throttled");
-            return Fed::Throttled;
+        if is_far_behind {
+            follower.last_transfer = Some(Box::new(LastTransfer { session: *session, ended_at: None }));
+            return Fed::Transfer { session: *session, from: *sent, hurry };
+        }
+        if hurry < least_hurry {
+            return Fed::Later(hurry);
         }
         let batches = match cx.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
             Lookup::Found(batches) => batches,
@@ -68,7 +91,41 @@ impl Leader {
         if follower.is_full && !more {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
         }
-        Fed::Piece { batches: batches.len(), bytes, rebuilding, more }
+        Fed::Piece { batches: batches.len(), bytes, hurry, more }
+    }
+
+    fn transferring_to(&mut self, to: BrokerId, session: Session) -> Option<&mut Progress> {
+        let is_running = |last: &LastTransfer| last.session == session && last.ended_at.is_none();
+        let is_open = |it: &Progress| matches!(it.feed, Feed::Streaming { session: open, .. } if open == session);
+        self.follower(to).filter(|it| is_open(it) && it.last_transfer.as_deref().is_some_and(is_running))
+    }
+
+    pub fn is_transferring(&mut self, to: BrokerId, session: Session) -> bool {
+        self.transferring_to(to, session).is_some()
+    }
+
+    /// Whether further ranges may follow. Those on their way may hold values, even if the follower's log has none yet.
+    pub fn may_transfer(&mut self, cx: &Context, to: BrokerId, session: Session) -> bool {
+        let log = cx.log(self.id);
+        let Some(follower @ &Progress { feed: Feed::Streaming { sent, .. }, .. }) = self.transferring_to(to, session).map(|it| &*it)
+        else {
+            return false;
+        };
+        !follower.is_throttled_hard(cx) && !would_miss_tombstones(log, sent.max(log.start() + 1), follower.purged())
+    }
+
+    /// The follower's log now ends here.
+    pub fn note_transferred(&mut self, to: BrokerId, session: Session, end: Offset) {
+        if let Some(Progress { feed: Feed::Streaming { sent, .. }, .. }) = self.transferring_to(to, session) {
+            *sent = end.max(*sent);
+        }
+    }
+
+    pub fn end_transfer(&mut self, cx: &mut Context, to: BrokerId, session: Session) {
+        if let Some((follower, peer)) = self.transferring_to(to, session).zip(cx.links.peer(to)) {
+            follower.last_transfer = Some(Box::new(LastTransfer { session, ended_at: Some(cx.now.at) }));
+            peer.fall_behind(session.partition);
+        }
     }
 
     /// Whether producers are waiting for this follower.
@@ -85,6 +142,38 @@ impl Leader {
     }
 }
 
+impl Progress {
+    fn hurry(&self) -> Hurry {
+        match (self.counts(), self.arriving) {
+            (true, _) => Hurry::Urgent,
+            (false, false) => Hurry::Paced,
+            (false, true) => Hurry::Throttled,
+        }
+    }
+
+    fn purged(&self) -> Offset {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.purged)
+    }
+
+    /// At such a rate a transfer would only leave small segments.
+    fn is_throttled_hard(&self, cx: &Context) -> bool {
+        self.hurry() == Hurry::Throttled && cx.image.settings().rebuild_bytes_per_second < 4 * RANGE_BYTES.get() as u64
+    }
+
+    /// A transfer costs round trips, a file and perhaps a checkpoint, which writers should not wait for lightly.
+    fn is_worth_a_transfer(&self, cx: &Context) -> bool {
+        let Feed::Streaming { session, sent, .. } = self.feed else { return false };
+        let is_recent = |last: &LastTransfer| {
+            last.session == session && last.ended_at.is_none_or(|at| cx.now.at - at < BETWEEN_TRANSFERS)
+        };
+        let least = if self.counts() { 32 * RANGE_BYTES.get() } else { RANGE_BYTES.get() / 4 };
+        cx.log(session.partition).bytes_on_disk_after(sent) >= least as u64
+            && self.standing != Standing::Trusted
+            && !(self.is_full || self.is_damaged || self.is_throttled_hard(cx))
+            && !self.last_transfer.as_deref().is_some_and(is_recent)
+    }
+}
+
 /// The producer state counts towards the round as batches do, so a follower that must restart thousands of
 /// logs is sent no more than it has synced.
 fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_before: Offset) -> Fed {
@@ -98,5 +187,5 @@ fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_befo
     let Some(peer) = cx.links.peer(follower.broker) else { return Fed::Nothing };
     let bytes = message.credited_bytes();
     peer.send_on_credit(cx.now.at, session, message);
-    Fed::Piece { batches: 0, bytes, rebuilding: false, more: false }
+    Fed::Piece { batches: 0, bytes, hurry: Hurry::Urgent, more: false }
 }

@@ -253,7 +253,7 @@ impl Leader {
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
                 if *sent != base_offset {
-                    peer.fall_further_behind(now, batch.len() + BATCH_OVERHEAD);
+                    cx.pace.note_missed(batch.len());
                 } else if peer.has_room() {
                     peer.send_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
@@ -334,6 +334,7 @@ impl Leader {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
             if done.written.is_new {
                 self.drought.end();
+                cx.pace.note_wait(cx.now.at - done.since);
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }

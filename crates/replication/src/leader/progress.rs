@@ -6,6 +6,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::Standing;
 
 use super::deletion::Deletions;
+use super::feeding::LastTransfer;
 use super::matching::Matching;
 use crate::message::Session;
 use crate::patience::Stopwatch;
@@ -107,6 +108,7 @@ pub struct Progress {
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
+    pub last_transfer: Option<Box<LastTransfer>>,
     /// The last round in which it knew of no later epoch.
     pub checked: u64,
 }
@@ -128,6 +130,7 @@ impl Progress {
             deletions: None,
             durability: Durability::default(),
             stranded_at: None,
+            last_transfer: None,
             checked: 0,
         }
     }

@@ -149,6 +149,7 @@ impl Peer {
         if let Some(link) = &mut self.link {
             link.credited = link.credited.saturating_add(bytes as u64).min(link.sent);
             link.answer_times.note_credit(now, link.credited, link.sent);
+            link.backlog.note_credit(now, link.credited);
             self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         }
     }

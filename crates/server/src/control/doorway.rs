@@ -29,7 +29,7 @@ const PROVE_WITHIN: Duration = Duration::from_secs(5);
 fn give_up_after(lane: Lane) -> Duration {
     match lane {
         Lane::Control => Duration::from_millis(1500),
-        Lane::Data | Lane::Operator => Duration::from_secs(3),
+        Lane::Data | Lane::Bulk | Lane::Operator => Duration::from_secs(3),
     }
 }
 

@@ -166,6 +166,7 @@ impl ControlLoop {
             match mail {
                 ControlMail::Input(input) => inputs.push(input),
                 ControlMail::Dial(to) => self.peers.dial_link(now, to),
+                ControlMail::DialBulk(to) => self.peers.dial_bulk(now, to),
                 ControlMail::Sample(deliver) => deliver(self.plane.sample(now)),
                 ControlMail::Serving => self.peers.reception.handle_serving(),
                 ControlMail::DataEnded(result) => data_ended = result.map(|()| true)?,

@@ -136,6 +136,10 @@ impl Peers {
         self.doorway.dial(now, &self.registry, to, Lane::Data);
     }
 
+    pub fn dial_bulk(&mut self, now: Moment, to: SocketAddr) {
+        self.doorway.dial(now, &self.registry, to, Lane::Bulk);
+    }
+
     pub fn flush(&mut self, now: Moment) {
         self.messenger.flush(now);
         while let Some(to) = self.messenger.next_to_dial(now) {
@@ -195,6 +199,8 @@ impl Peers {
             (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
             (Lane::Data, Ok(channel)) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
             (Lane::Data, Err(_)) => self.data.send(DataMail::Input(DataInput::DialFailed(to))),
+            (Lane::Bulk, Ok(channel)) => self.data.send(DataMail::Bulk(Box::new(channel), Some(to))),
+            (Lane::Bulk, Err(_)) => self.data.send(DataMail::Input(DataInput::BulkDialed(to, None))),
             (Lane::Operator, _) => unreachable!("only a command dials that lane"),
         }
     }
@@ -208,6 +214,7 @@ impl Peers {
                 match lane {
                     Lane::Control => self.messenger.handle_accepted(&self.registry, channel),
                     Lane::Data => self.data.send(DataMail::Link(Box::new(channel), None)),
+                    Lane::Bulk => self.data.send(DataMail::Bulk(Box::new(channel), None)),
                     Lane::Operator => self.operators.handle_accepted(&self.registry, channel),
                 }
             }

@@ -11,7 +11,9 @@ use crate::events::Mailbox;
 use crate::mail::DataMail;
 use crate::workers::Workers;
 
-const READERS: usize = 4;
+/// Half of them may be reading for followers.
+const READERS: usize = 8;
+const TRANSFER_THREADS: usize = 6;
 
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
@@ -19,12 +21,13 @@ pub struct DiskLanes {
     journal: Workers,
     background: Workers,
     read: Workers,
+    transfer: Workers,
 }
 
 impl DiskLanes {
     pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
         let (journal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
-        Self { disk, done, journal, background, read: Workers::new("read", READERS) }
+        Self { disk, done, journal, background, read: Workers::new("read", READERS), transfer: Workers::new("transfer", TRANSFER_THREADS) }
     }
 
     /// Only for a broker that is stopping, since every call blocks.
@@ -37,6 +40,7 @@ impl DiskLanes {
             Lane::Journal => &self.journal,
             Lane::Background => &self.background,
             Lane::Read => &self.read,
+            Lane::Transfer => &self.transfer,
         };
         let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
         workers.run(move || done.send(DataMail::Input(DataInput::Disk(job.run(&*disk)))));

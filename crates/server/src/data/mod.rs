@@ -5,6 +5,7 @@
 //! costs. A busy broker lends its sockets to [`SocketThreads`], and decides on what they brought in a
 //! later turn.
 
+mod bulk;
 mod client;
 mod clients;
 mod connection;
@@ -21,6 +22,7 @@ use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, LinkId, Load};
 
+use self::bulk::BulkConnections;
 use self::clients::Clients;
 pub use self::clients::Limits;
 pub use self::connection::Connection;
@@ -58,6 +60,7 @@ pub struct DataLoop {
     busyness: Complaint,
     stopwatch: clock::Stopwatch,
     links: Channels,
+    bulk: BulkConnections,
     scratch: Scratch,
     socket_threads: SocketThreads,
     stop_by: Option<Moment>,
@@ -79,6 +82,7 @@ impl DataLoop {
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
             socket_threads: SocketThreads::new(reactor.mailbox()),
+            bulk: BulkConnections::new(reactor.mailbox()),
             reactor,
             control,
             ports,
@@ -175,6 +179,10 @@ impl DataLoop {
                 Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
             },
+            DataMail::Bulk(channel, dialed) => {
+                let connection = self.bulk.add(*channel, dialed.is_some()).ok();
+                inputs.extend(dialed.map(|address| DataInput::BulkDialed(address, connection)));
+            }
             DataMail::Client(stream, from, terms, _receipt) => {
                 inputs.extend(self.clients.admit(
                     clock::moment(),
@@ -259,6 +267,9 @@ impl DataLoop {
             DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame),
             DataOutput::Close(client) => self.clients.close(now, client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
+            DataOutput::DialBulk(to) => self.control.send(ControlMail::DialBulk(to)),
+            DataOutput::LinkSend(link, frame) if self.bulk.has(link) => self.bulk.send(link, frame),
+            DataOutput::Hangup(link) if self.bulk.has(link) => self.bulk.close(link),
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
             DataOutput::Disk(job) => self.disk.run(job),

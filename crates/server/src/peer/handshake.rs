@@ -36,6 +36,8 @@ pub enum Lane {
     Data,
     /// The control thread too, but from a command and not from a broker.
     Operator,
+    /// A thread of its own, for old data.
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -192,7 +194,7 @@ impl Handshake {
         match self.side {
             Side::Dialler => self.prove_first(say),
             Side::Acceptor => {
-                let known = [Lane::Control, Lane::Data, Lane::Operator]
+                let known = [Lane::Control, Lane::Data, Lane::Operator, Lane::Bulk]
                     .into_iter()
                     .find(|&known| known as u8 == lane);
                 self.lane = known.ok_or(Failure::Stranger)?;

@@ -89,6 +89,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
+        "scrub.period.ms" => dice.scale(10_000, HOUR_MS),
         "move.max.disk.percent" => dice.between(10, 100),
         "slow.broker.wait.ms" => dice.scale(1, 200),
         "follower.lag.max.ms" => dice.scale(100, 2500),

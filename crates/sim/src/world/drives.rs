@@ -91,7 +91,7 @@ impl Work {
             Self::Metadata(_) => JobKind::Metadata,
             Self::Logs(job) => match job.lane() {
                 Lane::Journal => JobKind::Journal,
-                Lane::Background => JobKind::Segments,
+                Lane::Background | Lane::Transfer => JobKind::Segments,
                 Lane::Read => JobKind::Reads,
             },
         }
@@ -105,7 +105,7 @@ impl Work {
         match (self, earlier) {
             (Self::Metadata(_), Self::Metadata(_)) => true,
             (Self::Logs(this), Self::Logs(earlier)) => {
-                this.lane() == earlier.lane() && this.lane() != Lane::Read
+                this.lane() == earlier.lane() && matches!(this.lane(), Lane::Journal | Lane::Background)
             }
             _ => false,
         }
@@ -165,6 +165,7 @@ impl World {
                     Lane::Journal => "storage: journal jobs",
                     Lane::Background => "storage: background jobs",
                     Lane::Read => "storage: cold reads",
+                    Lane::Transfer => "storage: jobs of transfers",
                 };
                 self.tally.add(kind, 1);
                 self.tell_data(broker, DataInput::Disk(job.run(&disk)));

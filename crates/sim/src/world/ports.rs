@@ -76,8 +76,11 @@ impl World {
         }
     }
 
-    pub(super) fn dial(&mut self, from: BrokerId, to: BrokerId) {
+    pub(super) fn dial(&mut self, from: BrokerId, to: BrokerId, is_bulk: bool) {
         let socket = self.open_stream(Some(from), to, Owner::Dialler(address_of(to)));
+        for end in [socket, socket.other()] {
+            self.streams.end(end).expect("it has just been opened").is_bulk = is_bulk;
+        }
         self.after(DIAL_TIMEOUT, Event::DialTimeout(socket));
     }
 
@@ -85,9 +88,10 @@ impl World {
         if let Some(end) = self.streams.end(socket)
             && let (Some(host), &Owner::Dialler(address)) = (end.host, &end.owner)
         {
+            let failure = dial_failure(address, end.is_bulk);
             self.lose_unsent(socket);
             self.close(socket);
-            self.tell_data(host, DataInput::DialFailed(address));
+            self.tell_data(host, failure);
         }
     }
 
@@ -115,9 +119,13 @@ impl World {
             (Owner::NotYet | Owner::Gone, ..) => return self.send_segment(socket, Segment::Close),
             (&mut Owner::Dialler(address), _, Segment::Accepted) => {
                 end.owner = Owner::Link;
-                DataInput::LinkUp { link, dialed: Some(address) }
+                match end.is_bulk {
+                    true => DataInput::BulkDialed(address, Some(link)),
+                    false => DataInput::LinkUp { link, dialed: Some(address) },
+                }
             }
-            (&mut Owner::Dialler(address), _, Segment::Close) => DataInput::DialFailed(address),
+            (&mut Owner::Dialler(address), _, Segment::Close) => dial_failure(address, end.is_bulk),
+            (Owner::Link, _, Segment::Data(frame)) if end.is_bulk => DataInput::BulkFrame(frame),
             (Owner::Link, _, Segment::Data(frame)) => DataInput::LinkFrame(link, frame),
             (Owner::Link, _, Segment::Close) => DataInput::LinkDown(link),
             (Owner::Server, Some(host), Segment::Data(frame)) => {
@@ -145,6 +153,10 @@ impl World {
             (Some(process), Some(_)) if process.control_thread.paused => return,
             (Some(_), Some(_)) => {
                 self.send_segment(socket, Segment::Accepted);
+                if let Some(end) = self.streams.end(socket).filter(|end| end.is_bulk) {
+                    end.owner = Owner::Link;
+                    return;
+                }
                 (Owner::Link, DataInput::LinkUp { link: LinkId(socket.number()), dialed: None })
             }
             (Some(process), None) if process.serving => {
@@ -160,4 +172,8 @@ impl World {
         self.streams.end(socket).expect("it has just received").owner = owner;
         self.tell_data(host, input);
     }
+}
+
+fn dial_failure(address: SocketAddr, is_bulk: bool) -> DataInput {
+    if is_bulk { DataInput::BulkDialed(address, None) } else { DataInput::DialFailed(address) }
 }

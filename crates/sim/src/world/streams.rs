@@ -66,6 +66,8 @@ pub struct End {
     pub owner: Owner,
     /// The tenant that will be found to have called, if that is one which floods.
     pub flooder: Option<Tenant>,
+    /// Between brokers, it carries old data and is no link.
+    pub is_bulk: bool,
     /// On their way here, each with the earliest time that it can arrive.
     coming: VecDeque<(Duration, Segment)>,
     retransmit_after: Duration,
@@ -98,6 +100,7 @@ impl World {
             host,
             owner,
             flooder: None,
+            is_bulk: false,
             coming: VecDeque::new(),
             retransmit_after: FIRST_RETRANSMISSION,
         };

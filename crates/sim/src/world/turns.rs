@@ -215,7 +215,8 @@ impl World {
                     self.tell_data(broker, DataInput::CheckedPassword(check.run()))
                 }
                 DataOutput::Close(connection) => self.dismiss(broker, connection),
-                DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
+                DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
+                DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),
                 DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
                     self.close(Socket::numbered(link.0));
                     self.tell_data(broker, DataInput::LinkDown(link));

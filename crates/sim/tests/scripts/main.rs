@@ -37,6 +37,7 @@ mod revocations;
 mod slow_brokers;
 mod stalls;
 mod starvation;
+mod transfers;
 mod upgrades;
 mod voters;
 mod without_udp;

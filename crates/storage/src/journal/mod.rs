@@ -374,7 +374,7 @@ impl Journal {
         }
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
         let Frame { mark, size, is_shared, entries, weight, last, .. } = write.frame;
-        if entries.iter().any(|(_, change)| matches!(change, Change::Append { .. })) {
+        if entries.iter().any(|(_, change)| matches!(change, Change::Append { .. } | Change::Adopt(_))) {
             self.last_with_records = mark.number;
         }
         self.weight -= weight;

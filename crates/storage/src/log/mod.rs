@@ -11,6 +11,7 @@ mod producers;
 mod retention;
 mod tail;
 mod tiers;
+mod transferred;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, ClusterTime, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
@@ -30,6 +31,7 @@ use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
 pub(crate) use self::tiers::{Tier, TierBytes};
+pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::journal::SharedFile;
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -42,6 +44,8 @@ pub struct Log {
     pub retention: Option<Retention>,
     /// The high watermark that recovery would find.
     pub(crate) journaled_commit: Offset,
+    /// The number of the first checkpoint that has the segments of its last flush.
+    pub(crate) flushed_before_checkpoint: u64,
     /// All records from here to the end have been set aside.
     pub(crate) set_aside_from: Option<Offset>,
     /// Only the leader's log is asked what has expired.
@@ -239,6 +243,7 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
+            Change::Adopt(transferred) => self.is_continued_by(transferred),
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
             Change::Restart { start, .. } => *start >= 0,
@@ -299,6 +304,10 @@ impl Log {
                 self.state.epochs.expect(self.state.end, history);
                 Vec::new()
             }
+            Change::Adopt(transferred) => {
+                self.add_segments(transferred);
+                Vec::new()
+            }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
@@ -314,16 +323,10 @@ impl Log {
             header.leader_epoch(),
             header.base_offset()..header.end_offset(),
         );
-        if header.base_offset() > state.end {
-            state.cleaning.gaps_before = header.base_offset();
-        }
+        note_batch(&mut state.producers, &mut state.cleaning.gaps_before, header, state.end, state.committed);
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
-        state.producers.note(header, state.committed, state.cleaning.gaps_before);
-        if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
-            state.cleaning.gaps_before = header.end_offset();
-        }
         self.tail.push(batch);
     }
 
@@ -412,5 +415,16 @@ impl Log {
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
         Self { journaled_commit: state.committed, state, tail, ..Self::default() }
+    }
+}
+
+/// Takes note of a batch's producer, and of the gaps that compaction has left in it and since `end`.
+fn note_batch(producers: &mut Producers, gaps_before: &mut Offset, header: BatchHeader<'_>, end: Offset, committed: Offset) {
+    if header.base_offset() > end {
+        *gaps_before = header.base_offset();
+    }
+    producers.note(header, committed, *gaps_before);
+    if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
+        *gaps_before = header.end_offset();
     }
 }

@@ -9,7 +9,7 @@ mod index;
 mod remains;
 mod scan;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
@@ -127,6 +127,12 @@ impl Segment {
         self.size + self.shared.map_or(0, |shared| shared.bytes)
     }
 
+    /// As if every offset took the same.
+    pub fn bytes_within(&self, offsets: Range<Offset>) -> u64 {
+        let within = (offsets.end.min(self.end) - offsets.start.max(self.base)).max(0);
+        (u128::from(self.bytes()) * within as u128 / u128::from(self.end.abs_diff(self.base).max(1))) as u64
+    }
+
     /// Without the batches that end after `end`.
     pub fn up_to(self, end: Offset) -> Self {
         Self { end: self.end.min(end), ..self }
@@ -203,6 +209,11 @@ impl Piece {
     pub fn wants_index_synced(&self) -> bool {
         const EVERY: u64 = 128;
         self.first_point / EVERY != (self.first_point + self.points.len() as u64) / EVERY
+    }
+
+    /// Lets go of its batches, which takes a moment for each.
+    pub fn clear(&mut self) {
+        self.items = Vec::new();
     }
 
     pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {

@@ -97,6 +97,7 @@ impl Entry {
 pub(crate) struct Scan<'a> {
     disk: &'a dyn Disk,
     from: Offset,
+    until: Offset,
     min_timestamp: i64,
     segment: Segment,
     file: Arc<dyn File>,
@@ -133,6 +134,7 @@ impl<'a> Scan<'a> {
         Ok(Self {
             disk,
             from,
+            until: Offset::MAX,
             min_timestamp,
             segment,
             file,
@@ -142,6 +144,11 @@ impl<'a> Scan<'a> {
             ahead: Bytes::new(),
             is_wary: false,
         })
+    }
+
+    /// It stops before the first batch that ends later, without reading that.
+    pub fn ending_by(self, until: Offset) -> Self {
+        Self { until, ..self }
     }
 
     pub fn offset(&self) -> Offset {
@@ -175,11 +182,14 @@ impl<'a> Scan<'a> {
         &mut self,
         mut follow: impl FnMut(&Self, usize) -> Result<Option<Batch>, Fault>,
     ) -> Result<Option<Batch>, Fault> {
-        while self.offset < self.segment.end {
+        while self.offset < self.segment.end.min(self.until) {
             let entry = self.entry()?;
             if entry.base >= self.segment.end {
                 // The segment was truncated in a gap that compaction left.
                 self.offset = self.segment.end;
+                break;
+            }
+            if self.until < entry.end.min(self.segment.end) {
                 break;
             }
             let is_wanted = entry.end > self.from && entry.max_timestamp >= self.min_timestamp;

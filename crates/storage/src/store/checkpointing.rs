@@ -35,6 +35,11 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
+    /// The number of the last one that is durable.
+    pub fn saved(&self) -> u64 {
+        self.begun - u64::from(self.running.is_some())
+    }
+
     /// Those that no log has any more, but recovery would.
     pub fn replaced_segments(&self) -> impl Iterator<Item = &Segment> {
         self.replaced.iter().chain(self.running.iter().flat_map(|(_, freed)| freed))
@@ -77,6 +82,7 @@ impl Store {
         if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
             self.journal.finish_checkpoint(covered);
             self.note_saved_mends(&freed);
+            self.note_checkpoint_for_transfers();
             self.background.remove(freed.iter().map(Garbage::of));
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;

@@ -72,6 +72,9 @@ impl Store {
         let pieces =
             log.flush(all, self.sharing.open_from, self.limits.index_interval, || self.upkeep.new_file(id));
         let weight = before - log.tail.weight();
+        if weight > 0 {
+            log.flushed_before_checkpoint = self.checkpoints.begun + 1;
+        }
         pieces.into_iter().for_each(|piece| self.background.write(piece));
         self.sweep.touched = true;
         tails.unflushed -= weight;

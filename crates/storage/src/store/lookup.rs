@@ -16,7 +16,7 @@ pub enum Lookup<T> {
 impl Store {
     /// Counts the reads of segments, for clients, followers and the scrub alike.
     pub fn cold_reads(&self) -> u64 {
-        self.reads.issued
+        self.reads.issued + self.sending.issued
     }
 
     /// Whole batches that end after `from` and no later than `before`: at least one if there is any, and
@@ -101,7 +101,6 @@ impl Store {
         }
         flaw.into_iter().for_each(|flaw| self.note_damage(file, flaw));
         sound.iter().for_each(|offsets| self.note_sound(now, file, offsets));
-        sound.iter().for_each(|offsets| self.scrub.note_sound(file.partition, offsets));
         self.notices.push_back(Notice::Loaded(file.partition));
     }
 }

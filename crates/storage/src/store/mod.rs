@@ -6,9 +6,11 @@ mod flushing;
 mod lookup;
 mod mending;
 mod producer_budget;
+mod receiving;
 mod recovery;
 mod room;
 mod scrub;
+mod sending;
 mod setting_aside;
 mod sharing;
 mod sweep;
@@ -32,8 +34,11 @@ use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
+use self::receiving::Receiving;
 use self::room::Room;
 use self::scrub::Scrub;
+pub use self::sending::PlannedRange;
+use self::sending::Sending;
 use self::setting_aside::SetAside;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
@@ -67,6 +72,8 @@ pub enum Notice {
     Expired(PartitionId, Expiry),
     /// A pass has ended. The life of its tombstones begins only with [`Store::age_tombstones`].
     Compacted(PartitionId),
+    /// A transfer to this log has got further, or has stopped.
+    Received(PartitionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -100,6 +107,8 @@ pub struct Store {
     sweep: Sweep,
     sharing: Sharing,
     scrub: Scrub,
+    sending: Sending,
+    receiving: Receiving,
     unverified: Unverified,
     mending: Mending,
     producers: ProducerBudget,
@@ -283,6 +292,8 @@ impl Store {
             Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::Mend(slice) => self.finish_slice_to_mend(now.at, *slice),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
+            Work::Receive(step) => self.finish_step_to_receive(*step),
+            Work::Range(load) => return self.finish_range(now.at, *load),
             Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
         };
@@ -315,6 +326,9 @@ impl Store {
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(self.begin(now, Work::Read(load)));
         }
+        while let Some(load) = self.next_range_to_load() {
+            jobs.push(self.begin(now, Work::Range(load)));
+        }
         if self.failed.is_some() {
             return;
         }
@@ -322,6 +336,9 @@ impl Store {
         self.sweep(now);
         if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
             jobs.push(self.begin(now, Work::Journal(write)));
+        }
+        while let Some(step) = self.receiving.steps.pop_front_if(|_| self.journal.has_begun()) {
+            jobs.push(self.begin(now, Work::Receive(Box::new(step))));
         }
         if self.timers.background_needs_probe() {
             jobs.push(self.begin(now, Work::Probe(Probe::default())));
@@ -364,6 +381,9 @@ impl Store {
     }
 
     fn record(&mut self, id: PartitionId, change: Change) {
+        if matches!(change, Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::Remove) {
+            self.stop_receiving(id);
+        }
         let useless = self.apply(id, &change);
         self.journal.push((id, change));
         self.remove_when_synced(useless);
@@ -391,7 +411,7 @@ impl Store {
             | Change::Uptime(_) => {
                 return Vec::new();
             }
-            Change::RaiseStart(_) => {
+            Change::RaiseStart(_) | Change::Adopt(_) => {
                 self.sweep.touched = true;
                 self.forget_outdated_damage(id);
             }

@@ -5,7 +5,7 @@
 //!
 //! | What is found | What is done |
 //! |---|---|
-//! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
+//! | Segment files or ends that the checkpoint does not name, nor the journal adopt | Removed: the journal has their batches, or no log had yet |
 //! | A last frame that is not whole and has no receipt, after a crash | Dropped as torn; its bytes are kept |
 //! | Any other damage in the journal, or a short or missing file of it | The store goes back to just before it, as another disk |
 //! | A block of the journal that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
@@ -38,6 +38,7 @@ use super::upkeep::Upkeep;
 use super::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::bookmark::Bookmark;
+use crate::change::Change;
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
@@ -102,6 +103,8 @@ impl Store {
                 bytes_written_once: 0,
             },
             scrub: Scrub::default(),
+            sending: super::Sending::default(),
+            receiving: super::Receiving::default(),
             unverified: Unverified::default(),
             mending: Mending::default(),
             producers: ProducerBudget::new(producer_budget),
@@ -126,14 +129,20 @@ impl Store {
         let mut replay = Replay::open(disk, replay_from)?;
         let mut frame = replay.next_frame()?;
         let known = has_checkpoint || frame.is_some();
-        let strays = store.find_strays(disk, known)?;
-        let Measured { grown, short, unknown } = store.measure_segments(disk)?;
+        let mut strays = store.find_strays(disk, known)?;
+        let Measured { grown, mut short, unknown } = measure(disk, store.segments())?;
         // Freeing blocks would take most of a start, so it is done later.
         store.remove_when_synced(grown.iter().map(|segment| Garbage::End(segment.file, segment.size)));
+        let mut adopted = Vec::new();
         while let Some(written) = frame {
             for (id, change) in &written.entries {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
+                }
+                if let Change::Adopt(transferred) = change {
+                    adopted.extend_from_slice(&transferred.segments);
+                    let numbers = transferred.segments.iter().map(|segment| segment.file.number);
+                    store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);
                 }
                 store.timekeeper.resume_from(change.uptime_ms());
                 let useless = store.apply(*id, change);
@@ -143,6 +152,9 @@ impl Store {
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }
+        let adopted_names = names_of(adopted.iter());
+        strays.retain(|name| !adopted_names.contains(name));
+        short.extend(measure(disk, adopted.iter())?.short);
         let mut remains = replay.survey()?;
         if has_lost_journal {
             remains.shortfall = Some("a file of the journal is missing".to_owned());
@@ -199,8 +211,7 @@ impl Store {
     /// Finds the segments that no log names. If the state is not `known`, they may be all that is left of it, and so
     /// may the shared files.
     fn find_strays(&mut self, disk: &dyn Disk, known: bool) -> io::Result<Vec<String>> {
-        let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
-        let named: BTreeSet<String> = self.segments().flat_map(names).collect();
+        let named = names_of(self.segments());
         let mut strays = Vec::new();
         for name in disk.list()?.into_iter().filter(|name| !named.contains(name)) {
             if name == PARTIAL {
@@ -214,28 +225,6 @@ impl Store {
         }
         disk.sync_names()?;
         Ok(strays)
-    }
-
-    fn measure_segments(&self, disk: &dyn Disk) -> io::Result<Measured> {
-        let (mut grown, mut short, mut unknown) = (Vec::new(), Vec::new(), None);
-        for segment in self.segments() {
-            match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
-                Ok(size) if size > segment.size => grown.push(*segment),
-                Ok(size) if size == segment.size => {}
-                Err(error) if !blames_the_file(&error) => return Err(error),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    let name = segment.file.log_name();
-                    let why = format!(
-                        "{name} may hold the last copy of some records, and cannot be opened ({error}); if that \
-                         lasts, move the file out of the folder"
-                    );
-                    unknown = Some(io::Error::new(error.kind(), why));
-                    short.push(segment.file);
-                }
-                _ => short.push(segment.file),
-            }
-        }
-        Ok(Measured { grown, short, unknown })
     }
 
     /// Keeps a long journal from filling memory. On a full disk there is no such choice.
@@ -267,6 +256,32 @@ impl Store {
         }
         Ok(())
     }
+}
+
+    fn measure<'a>(disk: &dyn Disk, segments: impl Iterator<Item = &'a Segment>) -> io::Result<Measured> {
+        let (mut grown, mut short, mut unknown) = (Vec::new(), Vec::new(), None);
+        for segment in segments {
+            match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
+                Ok(size) if size > segment.size => grown.push(*segment),
+                Ok(size) if size == segment.size => {}
+                Err(error) if !blames_the_file(&error) => return Err(error),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    let name = segment.file.log_name();
+                    let why = format!(
+                        "{name} may hold the last copy of some records, and cannot be opened ({error}); if that \
+                         lasts, move the file out of the folder"
+                    );
+                    unknown = Some(io::Error::new(error.kind(), why));
+                    short.push(segment.file);
+                }
+                _ => short.push(segment.file),
+            }
+        }
+        Ok(Measured { grown, short, unknown })
+    }
+
+fn names_of<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<String> {
+    segments.flat_map(|segment| [segment.file.log_name(), segment.file.index_name()]).collect()
 }
 
 /// Keeps what was written to segments after the checkpoint, when the journal may no longer have its batches.

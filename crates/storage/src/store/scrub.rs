@@ -1,6 +1,5 @@
-//! Reads every segment now and then, slowly, so that damage is found while other replicas can mend it.
-//! It is a reader like any other, which keeps nothing of what it reads. It sets no timer: a pass begins at
-//! the first poll after it is due.
+//! Reads every segment now and then, so that damage is found while other replicas can mend it. It goes just fast enough
+//! to end within its period. It sets no timer: a poll makes up for the steps that have become due since the last.
 //!
 //! Restarts must not starve it. So a run's first pass begins where the last run's had got to, and goes round from there.
 
@@ -13,9 +12,14 @@ use shoal_base::{Moment, Now, Offset, PartitionId};
 use super::Store;
 use crate::bookmark::Bookmark;
 use crate::limits::Limits;
+use crate::transfer::LoadedRange;
 
-/// One load, of about a megabyte, in each of these.
-const STEP: Duration = Duration::from_millis(500);
+/// However little there is to read, it takes a step in each of these.
+const LONGEST_STEP: Duration = Duration::from_millis(500);
+/// A smaller segment counts as this share of a step, since opening it is work too.
+const LEAST_SHARE: u64 = 16;
+/// More than lies between the polls of an idle broker.
+const MOST_MADE_UP: Duration = Duration::from_secs(1);
 /// A run is left alone for this long, however long earlier runs have waited for a scrub.
 const LEAST_FIRST_PAUSE: Duration = Duration::from_secs(10);
 
@@ -27,6 +31,12 @@ pub(super) struct Scrub {
     parts: Vec<(PartitionId, Range<Offset>)>,
     /// What is left of that one. Its end is fixed when its turn comes, since a log may grow faster than it is read.
     rest: Option<Range<Offset>>,
+    /// The number of the range that is being read.
+    loading: Option<u64>,
+    period: Option<Duration>,
+    /// Of this pass, as its steps count them.
+    bytes: u64,
+    bookmarked_at: Moment,
     /// Whether this run has finished a pass.
     has_passed: bool,
     /// What the last run left, until a pass begins there.
@@ -43,7 +53,7 @@ impl Scrub {
     fn pause(&self, limits: &Limits) -> Duration {
         let first = limits.first_scrub_pause;
         match self.has_passed {
-            true => limits.scrub_pause,
+            true => self.period.map_or(limits.scrub_pause, |period| limits.scrub_pause.min(period / 2)),
             false => first.saturating_sub(self.earlier_uptime).max(LEAST_FIRST_PAUSE.min(first)),
         }
     }
@@ -60,17 +70,29 @@ impl Scrub {
         }
     }
 
-    /// Other readers may push a load out of memory before the next step, so it counts as soon as it is done.
-    pub fn note_sound(&mut self, id: PartitionId, offsets: &Range<Offset>) {
-        if self.parts.last().is_some_and(|(log, _)| *log == id)
-            && let Some(rest) = self.rest.as_mut().filter(|rest| offsets.contains(&rest.start))
-        {
-            rest.start = offsets.end.min(rest.end);
+    /// Returns whether the range was the scrub's. One that has failed is followed by the next only after a pause.
+    pub fn handle_loaded(&mut self, now: Moment, range: &LoadedRange) -> bool {
+        let is_ours = self.loading.take_if(|number| *number == range.number).is_some();
+        if let Some(rest) = self.rest.as_mut().filter(|_| is_ours) {
+            self.due = self.due.max((range.until == rest.start).then_some(now + LONGEST_STEP));
+            rest.start = range.until;
         }
+        is_ours
+    }
+
+    fn time_for(&self, bytes: u64, limits: &Limits) -> Duration {
+        let bytes = bytes.max(limits.scrub_step / LEAST_SHARE) as f64;
+        let slowest = LONGEST_STEP.mul_f64((bytes / limits.scrub_step as f64).min(1.0));
+        let for_a_pass = self.period.map(|period| period - limits.scrub_pause.min(period / 2));
+        for_a_pass.map_or(slowest, |time| slowest.min(time.mul_f64(bytes / bytes.max(self.bytes as f64))))
     }
 }
 
 impl Store {
+    pub fn set_scrub_period(&mut self, period: Duration) {
+        self.scrub.period = Some(period);
+    }
+
     /// Schedules a pass, unless there is one already or nothing to read.
     pub(super) fn plan_scrub(&mut self, now: Moment) {
         if self.scrub.due.is_none() && self.segments().next().is_some() {
@@ -79,26 +101,42 @@ impl Store {
     }
 
     pub(super) fn scrub(&mut self, now: Now) {
-        if self.scrub.due.take_if(|due| *due <= now.at).is_none() {
-            return;
-        }
+        let Some(due) = self.scrub.due.take_if(|due| *due <= now.at && self.scrub.loading.is_none()) else { return };
         if self.scrub.parts.is_empty() {
             self.scrub.begin_pass(self.logs.keys().copied());
+            self.scrub.bytes = self.segments().map(|it| it.bytes().max(self.limits.scrub_step / LEAST_SHARE)).sum();
         }
         while let Some((id, Range { start, end })) = self.scrub.parts.last().cloned() {
             let whole = || self.logs.get(&id).map_or(0..0, |log| log.start().max(start)..log.end().min(end));
             let mut rest = self.scrub.rest.take().unwrap_or_else(whole);
-            if !self.read_through(id, &mut rest) {
+            if let Some(bytes) = self.scrub_next_range(now, id, &mut rest) {
                 // Once this run has read everything, the next may begin anywhere.
-                if !self.scrub.has_passed && !self.is_full() {
+                if !self.scrub.has_passed && !self.is_full() && now.at - self.scrub.bookmarked_at >= LONGEST_STEP {
+                    self.scrub.bookmarked_at = now.at;
                     self.background.save_bookmark(Bookmark { log: id, offset: rest.start });
                 }
-                (self.scrub.rest, self.scrub.due) = (Some(rest), Some(now.at + STEP));
+                let began = due + (now.at - due).saturating_sub(MOST_MADE_UP);
+                (self.scrub.rest, self.scrub.due) = (Some(rest), Some(began + self.scrub.time_for(bytes, &self.limits)));
                 return;
             }
             self.scrub.parts.pop();
         }
         self.scrub.has_passed = true;
         self.plan_scrub(now.at);
+    }
+
+    /// Passes over what is deleted or known to be damaged. Returns about how much it reads, if any of `rest` is on disk.
+    fn scrub_next_range(&mut self, now: Now, id: PartitionId, rest: &mut Range<Offset>) -> Option<u64> {
+        let log = self.logs.get(&id)?;
+        rest.start = rest.start.max(log.start());
+        for damage in log.damage() {
+            let next = log.segments().iter().find(|segment| segment.end > rest.start)?;
+            if damage.contains(&rest.start.max(next.base)) {
+                rest.start = damage.end;
+            }
+        }
+        let plan = self.plan_range(now, id, rest.start, self.limits.scrub_step as usize).filter(|_| !rest.is_empty())?;
+        self.scrub.loading = Some(self.load_range(id, rest.start..plan.until, plan.expected_bytes)?);
+        Some(plan.expected_bytes as u64)
     }
 }

@@ -45,11 +45,11 @@ impl Default for Timers {
 
 impl Timers {
     pub fn begin(&mut self, lane: Lane, now: Moment) {
-        self.of(lane).begin(now);
+        self.of(lane).into_iter().for_each(|timer| timer.begin(now));
     }
 
     pub fn end(&mut self, now: Moment, job: &Job) {
-        self.of(job.lane()).end(now, job.began);
+        self.of(job.lane()).into_iter().for_each(|timer| timer.end(now, job.began));
         if job.lane() == Lane::Background {
             self.background.forgive();
             let took = now - job.began;
@@ -92,11 +92,13 @@ impl Timers {
         Stall::of_job(Work::Backlog, now - self.congested_since?)
     }
 
-    fn of(&mut self, lane: Lane) -> &mut JobTimer {
+    /// No client waits for a transfer.
+    fn of(&mut self, lane: Lane) -> Option<&mut JobTimer> {
         match lane {
-            Lane::Journal => &mut self.journal,
-            Lane::Background => &mut self.background,
-            Lane::Read => &mut self.reads,
+            Lane::Journal => Some(&mut self.journal),
+            Lane::Background => Some(&mut self.background),
+            Lane::Read => Some(&mut self.reads),
+            Lane::Transfer => None,
         }
     }
 }

@@ -248,3 +248,20 @@ fn without_any_checkpoint_the_store_starts_empty_and_sets_its_segments_aside() {
     let set_aside = after.disk.files().iter().filter(|(name, _)| name.ends_with(".log.lost")).count();
     assert_eq!(set_aside, rig.segment_files().len());
 }
+
+#[test]
+fn the_scrub_ends_within_its_period_however_much_is_stored_and_not_long_before() {
+    for batches in [1500, 6000] {
+        let mut rig = Rig::new(keep_all());
+        rig.fill(batches);
+        rig.wait(5);
+        let (name, size) = rig.segment_files().into_iter().max_by_key(|(name, _)| (name.len(), name.clone())).unwrap();
+        rig.disk.flip_bit(&name, size * 4);
+        rig.store.set_scrub_period(std::time::Duration::from_secs(60));
+        let found_after = (1..600).find(|_| {
+            rig.wait(1);
+            rig.log().is_damaged()
+        });
+        assert!((45..=60).contains(&found_after.unwrap()), "{found_after:?} s for {batches} batches");
+    }
+}

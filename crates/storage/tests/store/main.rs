@@ -16,4 +16,5 @@ mod room;
 mod set_aside;
 mod sharing;
 mod starts;
+mod transfers;
 mod twin;

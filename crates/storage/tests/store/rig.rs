@@ -102,6 +102,13 @@ impl Rig {
         }
     }
 
+    /// For a lane whose jobs may run in any order.
+    pub fn run_newest(&mut self, lane: Lane) {
+        if let Some(at) = self.jobs.iter().rposition(|job| job.lane() == lane) {
+            self.done.push_back(self.jobs.remove(at).run(&self.disk));
+        }
+    }
+
     pub fn report_one(&mut self) {
         if let Some(done) = self.done.pop_front() {
             self.store.handle_done(self.now, done);
@@ -116,7 +123,7 @@ impl Rig {
                 assert!(self.store.deadline().is_none_or(|at| at > self.now.at), "a deadline has passed");
                 return;
             }
-            for lane in LANES {
+            for lane in LANES.into_iter().chain([Lane::Transfer]) {
                 self.run_one(lane);
                 self.report_one();
             }

@@ -89,6 +89,7 @@ impl<'a> Round<'a> {
                 let (weight, preferred) = (sample.average, partition.preferred().broker);
                 let is_at_rest = partition.leader == Some(preferred)
                     && !partition.is_moving()
+                    && !partition.brokers().any(|broker| samples.owes_compaction(broker, id))
                     && partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
                 if !is_at_rest
                     || scales.size(weight) < least

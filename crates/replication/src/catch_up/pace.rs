@@ -1,0 +1,204 @@
+//! How fast this broker sends old data: as fast as it can, until its own writers suffer.
+//!
+//! It notes the longest wait of a write in each tenth of a second. The median of those is about the p99, and is far steadier.
+//! An interval that is well above the usual one lowers the rate, and any other raises it. What is usual is learnt whenever
+//! little or nothing is sent, so waits that have grown for another reason hold the rate down only for a moment.
+//!
+//! It is a rate, and not a smaller window, because a window on a long line sends in bursts.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{Moment, Threshold, mark, threshold};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const USUAL_INTERVALS: usize = 25;
+const TOLERATED: f64 = 1.3;
+/// With these the rate settles where two intervals in five are too slow.
+const RISE: f64 = 1.25;
+const FALL: f64 = 0.7;
+const LEAST_RATE: Threshold<u64> = threshold!("replication: least rate of catching up", 16 << 20, 64 << 10);
+/// Beside live writers it begins at this many times the least.
+const FIRST_RATE: f64 = 4.0;
+/// Whatever writers suffer, followers get this many times what they are missing meanwhile. So one is back in less time than it was away.
+const OUTRUN: f64 = 2.5;
+/// After so long without a write, nobody can suffer.
+const IDLE: Duration = Duration::from_secs(1);
+/// The rates hold although a poll comes this late.
+const BURST: Duration = Duration::from_millis(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hurry {
+    /// A replica that is being moved or rebuilt obeys the operator's limit too.
+    Throttled,
+    Paced,
+    /// The high watermark waits for it.
+    Urgent,
+}
+
+#[derive(Default)]
+pub struct Pace {
+    /// All that has ever been sent to followers that were behind.
+    pub sent: u64,
+    now: Moment,
+    interval: Interval,
+    last_write: Option<Moment>,
+    usual: VecDeque<Duration>,
+    is_at_least_rate: bool,
+    paced: Debt,
+    throttled: Debt,
+}
+
+#[derive(Default)]
+struct Interval {
+    began: Moment,
+    longest_wait: Option<Duration>,
+    sent: usize,
+    missed: usize,
+}
+
+/// It is kept in bytes, so a new rate applies to it at once.
+#[derive(Default)]
+struct Debt {
+    bytes: f64,
+    /// `None` for no limit.
+    per_second: Option<f64>,
+}
+
+impl Debt {
+    fn pay(&mut self, time: Duration) {
+        self.bytes = self.per_second.map_or(0.0, |rate| (self.bytes - rate * time.as_secs_f64()).max(0.0));
+    }
+
+    /// `None` if more may be sent now.
+    fn wait(&self) -> Option<Duration> {
+        let time = Duration::from_secs_f64(self.bytes / self.per_second?);
+        (time > BURST).then(|| time - BURST / 2)
+    }
+}
+
+impl Pace {
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.interval.longest_wait = self.interval.longest_wait.max(Some(wait));
+    }
+
+    /// A follower has fallen so much further behind.
+    pub fn note_missed(&mut self, bytes: usize) {
+        self.interval.missed += bytes;
+    }
+
+    pub(super) fn advance(&mut self, now: Moment, throttle: u64) {
+        let passed = now - mem::replace(&mut self.now, now);
+        self.throttled.per_second = Some(throttle.max(1) as f64);
+        self.throttled.pay(passed);
+        self.paced.pay(passed);
+        if now - self.interval.began >= INTERVAL {
+            let ended = mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
+            self.judge(ended);
+        }
+    }
+
+    fn judge(&mut self, Interval { began, longest_wait, sent, missed }: Interval) {
+        let seconds = (self.now - began).as_secs_f64();
+        let least = LEAST_RATE.get() as f64 + OUTRUN * missed as f64 / seconds;
+        let (first, used) = (FIRST_RATE * LEAST_RATE.get() as f64, sent as f64 / seconds);
+        let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
+        if let Some(longest) = longest_wait {
+            self.last_write = Some(began);
+            if sent == 0 || self.is_at_least_rate {
+                self.usual.truncate(USUAL_INTERVALS - 1);
+                self.usual.push_front(longest);
+            }
+            // Writers that came after the catching up began are taken to suffer, until the least rate has shown what is usual.
+            let suffers = sent > 0 && self.usual().is_none_or(|usual| longest > usual.mul_f64(TOLERATED));
+            mark!("replication: catching up slows down for live writes", if suffers);
+            rate = if suffers { rate.min(used) * FALL } else { rate * RISE };
+        }
+        let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
+        self.is_at_least_rate = has_writers && rate <= least;
+        self.paced.per_second = has_writers.then_some(rate.max(least));
+    }
+
+    fn usual(&self) -> Option<Duration> {
+        let mut waits = Vec::from(self.usual.clone());
+        waits.sort_unstable();
+        waits.get(waits.len() / 2).copied()
+    }
+
+    /// What is in less of a hurry must wait.
+    pub(super) fn least_hurry(&self) -> Hurry {
+        match (self.paced.wait(), self.throttled.wait()) {
+            (Some(_), _) => Hurry::Urgent,
+            (None, Some(_)) => Hurry::Paced,
+            (None, None) => Hurry::Throttled,
+        }
+    }
+
+    pub fn bytes_per_second(&self, hurry: Hurry) -> usize {
+        let throttle = self.throttled.per_second.filter(|_| hurry == Hurry::Throttled);
+        self.paced.per_second.into_iter().chain(throttle).fold(f64::INFINITY, f64::min) as usize
+    }
+
+    pub(super) fn charge(&mut self, hurry: Hurry, bytes: usize) {
+        self.sent += bytes as u64;
+        if hurry <= Hurry::Paced {
+            self.interval.sent += bytes;
+            self.paced.bytes += bytes as f64;
+        }
+        if hurry == Hurry::Throttled {
+            self.throttled.bytes += bytes as f64;
+            mark!("replication: a rebuild is throttled", if self.throttled.wait().is_some());
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        self.paced.wait().or(self.throttled.wait()).map(|wait| self.now + wait)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: usize = 1 << 20;
+
+    /// Sends all that it may, up to 1,000 MB a second. `wait_ms` says how long writes wait at the rate of the last
+    /// interval. Returns the MB of the last second.
+    fn run(pace: &mut Pace, seconds: u32, missed_mb: usize, wait_ms: impl Fn(usize) -> Option<u64>) -> usize {
+        let mut sent = vec![false; 100];
+        for _ in 0..1000 * seconds {
+            pace.advance(pace.now + Duration::from_millis(1), u64::MAX);
+            sent.push(pace.least_hurry() <= Hurry::Paced);
+            pace.charge(Hurry::Paced, MB * usize::from(sent[sent.len() - 1]));
+            pace.note_missed(missed_mb * MB / 1000);
+            let rate = 10 * sent.iter().rev().take(100).filter(|it| **it).count();
+            wait_ms(rate).into_iter().for_each(|ms| pace.note_wait(Duration::from_millis(ms)));
+        }
+        sent.iter().rev().take(1000).filter(|it| **it).count()
+    }
+
+    #[test]
+    fn only_writers_that_suffer_slow_it_down() {
+        let pace = &mut Pace::default();
+        assert_eq!(run(pace, 1, 0, |_| None), 1000);
+        assert_eq!(run(pace, 6, 0, |_| Some(5)), 1000);
+        let rate = run(pace, 5, 0, |rate| Some(if rate > 300 { 9 } else { 5 }));
+        assert!((150..=300).contains(&rate), "{rate} MB a second");
+        assert_eq!(run(pace, 3, 0, |_| None), 1000);
+    }
+
+    #[test]
+    fn waits_that_grow_for_another_reason_hold_it_back_only_for_seconds() {
+        let pace = &mut Pace::default();
+        run(pace, 6, 0, |_| Some(5));
+        assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
+    }
+
+    #[test]
+    fn it_outruns_what_followers_miss_whatever_writers_suffer() {
+        let (pace, ever_longer) = (&mut Pace::default(), std::cell::Cell::new(1.0));
+        let rate = run(pace, 5, 40, |_| Some(ever_longer.replace(ever_longer.get() * 1.005) as u64));
+        assert!((100..130).contains(&rate), "{rate} MB a second");
+    }
+}

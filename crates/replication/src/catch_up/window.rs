@@ -1,0 +1,69 @@
+//! How much old data may be on its way to one follower.
+//!
+//! It doubles with each round trip until answers come later than they did, which shows that a queue has formed somewhere.
+//! So it fills a long line or a slow sync, and does not bury a thin line.
+
+use std::time::Duration;
+
+use shoal_base::mark;
+
+const LONGEST_QUEUE: Duration = Duration::from_millis(75);
+
+#[derive(Default)]
+pub struct Window {
+    /// Beyond the least, which its user knows.
+    growth: usize,
+    pub in_flight: usize,
+    quickest: Option<Duration>,
+}
+
+impl Window {
+    pub fn has_room(&self, least: usize) -> bool {
+        self.in_flight < least + self.growth
+    }
+
+    /// So much has been confirmed, so long after it was sent.
+    pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+        if took > quickest + LONGEST_QUEUE {
+            mark!("replication: a window of catching up shrinks", if self.growth > 0);
+            self.growth = self.growth.saturating_sub(size.div_ceil(2));
+        } else if self.growth < 4 * self.in_flight {
+            self.growth = (self.growth + size).min(most_growth);
+        }
+        self.in_flight -= size;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Returns how many pieces crossed a line in ten seconds, and how long the last one took.
+    fn run(round_trip_ms: u64, ms_a_piece: u64) -> (u64, u64) {
+        let (mut window, mut flight, mut free_at) = (Window::default(), VecDeque::new(), 0);
+        let (mut crossed, mut took) = (0, 0);
+        for now in 0..10_000 {
+            while let Some((sent, _)) = flight.pop_front_if(|(_, answered)| *answered <= now) {
+                (crossed, took) = (crossed + 1, now - sent);
+                window.confirm(100, Duration::from_millis(took), usize::MAX);
+            }
+            while window.has_room(100) {
+                (window.in_flight, free_at) = (window.in_flight + 100, now.max(free_at) + ms_a_piece);
+                flight.push_back((now, free_at + round_trip_ms));
+            }
+        }
+        (crossed, took)
+    }
+
+    #[test]
+    fn it_fills_any_line_and_keeps_its_queue_short() {
+        for (round_trip_ms, ms_a_piece) in [(1, 1), (40, 1), (90, 2), (2, 30)] {
+            let (crossed, took) = run(round_trip_ms, ms_a_piece);
+            assert!(crossed * ms_a_piece > 9_000, "{crossed} pieces at {round_trip_ms} ms");
+            assert!(took < round_trip_ms + 250, "{took} ms at {round_trip_ms} ms");
+        }
+    }
+}
