@@ -40,14 +40,9 @@ pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other
 }
 
 /// Whether the leader lacks committed records. Where it does not know its own history, only the lineage can clear them.
-pub fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
+fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
     let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));
     lacking_from.max(cx.log(id).start()) < cx.log(id).committed()
-}
-
-/// Whether a leader has been forced since the log last agreed with one.
-pub fn has_missed_override(cx: &Context, id: PartitionId) -> bool {
-    cx.image.lineage(id).is_some_and(|lineage| lineage.has_override_after(cx.log(id).agreed_epoch()))
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are

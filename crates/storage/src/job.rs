@@ -31,6 +31,7 @@ pub(crate) enum Work {
     Mend(Box<mend::Slice>),
     Probe(probe::Probe),
     Read(Box<reads::Load>),
+    Replace(Box<crate::replace::Step>),
     Range(Box<transfer::RangeLoad>),
     Receive(Box<transfer::Step>),
     SetAside(Box<set_aside::Part>),
@@ -46,6 +47,7 @@ impl Job {
             Work::Background(_)
             | Work::Compaction(_)
             | Work::Mend(_)
+            | Work::Replace(_)
             | Work::SetAside(_)
             | Work::Probe(_) => Lane::Background,
             Work::Read(_) | Work::Range(_) => Lane::Read,
@@ -62,6 +64,7 @@ impl Job {
             Work::Mend(slice) => slice.run(disk),
             Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
+            Work::Replace(step) => step.run(disk),
             Work::Range(load) => load.run(disk),
             Work::Receive(step) => step.run(disk),
             Work::SetAside(part) => part.run(disk),

@@ -34,6 +34,7 @@ mod mend;
 mod prefetch;
 mod probe;
 mod reads;
+mod replace;
 mod segment;
 mod set_aside;
 mod store;
@@ -45,7 +46,8 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{
-    Age, Cutoffs, Expiry, History, Label, Log, Original, Parting, PastProducers, Reign, SequenceCheck,
+    Age, Cutoffs, Expiry, Generation, History, Label, Log, Original, Parting, PastProducers, Provenance,
+    Reign, SequenceCheck,
 };
 pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};

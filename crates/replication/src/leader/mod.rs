@@ -9,6 +9,7 @@ mod confirm;
 mod deletion;
 mod drought;
 mod feeding;
+mod generations;
 mod in_sync;
 mod lease;
 mod matching;

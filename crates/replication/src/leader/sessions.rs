@@ -15,6 +15,10 @@ impl Leader {
         self.followers.iter().any(|follower| follower.broker == broker)
     }
 
+    pub fn has_damaged_follower(&self, broker: BrokerId) -> bool {
+        self.followers.iter().any(|follower| follower.broker == broker && follower.is_damaged)
+    }
+
     pub fn handle_follower(
         &mut self,
         cx: &mut Context,
@@ -84,6 +88,7 @@ impl Leader {
             return cx.links.peer(with).into_iter().for_each(|peer| peer.fall_behind(id));
         }
         self.learn_high_watermark(cx, theirs);
+        self.compare_generations(cx, with, session, theirs.provenance);
         self.begin_streaming(cx, with, session, theirs);
         let (cutoffs, purged) = self.compare_deletions(cx, with, theirs);
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
