@@ -67,7 +67,8 @@ impl Replicas {
         self.review_room(now, disk);
         let (cx, reporter) = (&self.cx, &mut self.usage_reporter);
         let elapsed = now.at - reporter.period_began;
-        let owes = |id: &PartitionId| cx.store.log(*id).is_some_and(|log| log.must_compact_first(log.start()));
+        let owes =
+            |id: &PartitionId| cx.store.log(*id).is_some_and(|log| log.must_compact_first(log.start()));
         let owed_compactions: BTreeSet<_> = self.roles.keys().copied().filter(owes).collect();
         // The controller must know before it hands their leadership back.
         let is_urgent = !owed_compactions.is_subset(&reporter.owed_compactions);
@@ -84,7 +85,8 @@ impl Replicas {
         let report = UsageReport { partitions: led.collect(), disk, stalled, owed_compactions };
 
         let leaders = self.roles.values().filter(|role| matches!(role, Role::Leader(_))).count();
-        let is_idle = !report.has_traffic() && !(stalled || has_owed || is_urgent) && report.partitions.len() == leaders;
+        let is_idle =
+            !(report.has_traffic() || stalled || has_owed || is_urgent) && report.partitions.len() == leaders;
         if let Some(last) = &mut reporter.idle
             && is_idle
             && last.sent > cx.controller_since

@@ -229,6 +229,9 @@ impl Cluster {
                 self.brokers[me].replicas.handle_link_up(self.now, link, Some(address));
                 self.brokers[peer].replicas.handle_link_up(self.now, link, None);
             }
+            replication::Output::DialBulk(address) => {
+                self.brokers[me].replicas.handle_bulk_dialed(self.now, address, None)
+            }
             replication::Output::Send(link, frame) => {
                 self.in_flight.push_back((link, self.far_end(link, me), frame.to_bytes()));
             }

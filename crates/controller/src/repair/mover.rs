@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, PartitionId, Threshold, threshold};
+use shoal_base::{BrokerId, PartitionId, Threshold, mark, threshold};
 use shoal_metadata::{Broker, Image, Motion, Partition, Task, Topic};
 
 use super::recall::is_pinned;
@@ -14,7 +14,8 @@ use crate::layout::{Layout, Seat, Seats};
 use crate::reassignment;
 
 /// A few seconds' work for a fast disk, so that it has more to do until the next survey. The brokers set the speed themselves.
-const BYTES_PER_BROKER: Threshold<u64> = threshold!("controller: bytes arriving at a broker", 4 << 30, 4 << 10);
+const BYTES_PER_BROKER: Threshold<u64> =
+    threshold!("controller: bytes arriving at a broker", 4 << 30, 4 << 10);
 /// So many may arrive whatever their sizes, since one leader alone may send too slowly.
 const LEAST_ARRIVALS: u64 = 8;
 /// Even an empty replica is work for the thread that writers wait for.

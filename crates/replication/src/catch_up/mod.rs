@@ -80,7 +80,8 @@ impl Replicas {
         catch_up.senders.retain(|_, sender| sender.is_of_use(cx));
         catch_up.due = None;
 
-        let is_behind = cx.links.peers().filter(|it| it.has_backlog() || catch_up.senders.contains_key(&it.who.id));
+        let is_behind =
+            cx.links.peers().filter(|it| it.has_backlog() || catch_up.senders.contains_key(&it.who.id));
         let mut followers: Vec<_> = is_behind.map(|peer| peer.who.id).collect();
         let (first, sent_before) = (catch_up.turn % followers.len().max(1), cx.pace.sent);
         followers.rotate_left(first);

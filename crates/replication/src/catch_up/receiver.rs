@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use shoal_base::{Now, Offset, PartitionId, Sender, mark};
 use shoal_base::BrokerId;
+use shoal_base::{Now, Offset, PartitionId, Sender, mark};
 use shoal_storage::ReceivedRange;
 
 use crate::Replicas;
@@ -31,7 +31,8 @@ pub struct Receiver {
 
 impl Receiver {
     fn answer(&self, cx: &mut Context, answer: TransferAnswer) {
-        cx.links.send(self.leader.id, &Message::Transfer(self.session, self.number, Transfer::Answer(answer)));
+        cx.links
+            .send(self.leader.id, &Message::Transfer(self.session, self.number, Transfer::Answer(answer)));
     }
 }
 
@@ -47,10 +48,20 @@ impl Replicas {
 
     pub(super) fn begin_receiving(&mut self, from: BrokerId, session: Session, number: u64) {
         let (id, is_following) = (session.partition, self.is_following(from, session));
-        let Some(leader) = self.cx.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else { return };
+        let Some(leader) = self.cx.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else {
+            return;
+        };
         let (cx, (early, early_bytes, high_watermark, told_written)) = (&mut self.cx, Default::default());
-        let receiver =
-            Receiver { leader, session, number, next: cx.log(id).end(), early, early_bytes, high_watermark, told_written };
+        let receiver = Receiver {
+            leader,
+            session,
+            number,
+            next: cx.log(id).end(),
+            early,
+            early_bytes,
+            high_watermark,
+            told_written,
+        };
         self.catch_up.receivers.insert(id, receiver);
         cx.store.begin_receiving(cx.now.at, id, spare_bytes(cx, id));
         self.go_on_receiving(id);
@@ -93,11 +104,16 @@ impl Replicas {
 
     /// Tells the leader what the store has done.
     pub(crate) fn go_on_receiving(&mut self, id: PartitionId) {
-        let Some(&Receiver { leader, session, number, .. }) = self.catch_up.receivers.get(&id) else { return };
-        let Some(written) = self.cx.store.received_until(id).filter(|_| self.is_following(leader.id, session)) else {
+        let Some(&Receiver { leader, session, number, .. }) = self.catch_up.receivers.get(&id) else {
+            return;
+        };
+        let Some(written) =
+            self.cx.store.received_until(id).filter(|_| self.is_following(leader.id, session))
+        else {
             return self.end_receiving(session, number);
         };
-        let (Some(receiver), Some(Role::Follower(follower))) = (self.catch_up.receivers.get_mut(&id), self.roles.get_mut(&id))
+        let (Some(receiver), Some(Role::Follower(follower))) =
+            (self.catch_up.receivers.get_mut(&id), self.roles.get_mut(&id))
         else {
             return;
         };
@@ -122,7 +138,8 @@ impl Replicas {
     }
 
     pub(super) fn review_receivers(&mut self) {
-        let ended = self.catch_up.receivers.values().filter(|it| !self.is_following(it.leader.id, it.session));
+        let ended =
+            self.catch_up.receivers.values().filter(|it| !self.is_following(it.leader.id, it.session));
         for (session, number) in Vec::from_iter(ended.map(|it| (it.session, it.number))) {
             self.end_receiving(session, number);
         }

@@ -51,11 +51,17 @@ impl Replicas {
     }
 
     /// Sends each partition in turn one piece, which is no more than one read brings. Returns whether the round was filled.
-    fn feed_round(&mut self, to: BrokerId, next: fn(&Self, BrokerId, &mut Backlog) -> Option<PartitionId>) -> bool {
+    fn feed_round(
+        &mut self,
+        to: BrokerId,
+        next: fn(&Self, BrokerId, &mut Backlog) -> Option<PartitionId>,
+    ) -> bool {
         let Some(peer) = self.cx.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
-        while left > 0 && let Some(id) = next(self, to, &mut backlog) {
+        while left > 0
+            && let Some(id) = next(self, to, &mut backlog)
+        {
             let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
             let least_hurry = self.cx.pace.least_hurry();
             match leader.feed(&mut self.cx, to, left, least_hurry) {

@@ -72,7 +72,9 @@ enum Stage {
     /// It is in `turns`.
     Loading,
     /// It ends once all is adopted, unless it has far to go again by then.
-    Finishing { may_go_on: bool },
+    Finishing {
+        may_go_on: bool,
+    },
     /// The follower has been told to drop what it has not adopted, and has yet to answer.
     Ending,
 }
@@ -106,19 +108,37 @@ fn leader_of(roles: &mut Roles, id: PartitionId) -> Option<&mut Leader> {
 impl Sender {
     pub fn new(to: shoal_base::Sender, link: LinkId) -> Self {
         let (round_trip, window, logs, turns, slots, used_at) = Default::default();
-        Self { to, link, connections: Connections::new(to.address), round_trip, window, logs, turns, slots, used_at }
+        Self {
+            to,
+            link,
+            connections: Connections::new(to.address),
+            round_trip,
+            window,
+            logs,
+            turns,
+            slots,
+            used_at,
+        }
     }
 
     pub fn begin(&mut self, cx: &mut Context, session: Session, number: u64, from: Offset, hurry: Hurry) {
         mark!("replication: a transfer begins");
         self.forget(session.partition);
         let (stage, unwritten) = (Stage::Offered(cx.now.at), VecDeque::new());
-        let log = Outgoing { session, number, hurry, stage, asked: from, adopted: from, segment: None, unwritten };
+        let log =
+            Outgoing { session, number, hurry, stage, asked: from, adopted: from, segment: None, unwritten };
         self.logs.insert(session.partition, log);
         cx.links.send(self.to.id, &Message::Transfer(session, number, Transfer::Begin));
     }
 
-    pub fn handle_answer(&mut self, cx: &mut Context, roles: &mut Roles, id: PartitionId, number: u64, answer: TransferAnswer) {
+    pub fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
+        id: PartitionId,
+        number: u64,
+        answer: TransferAnswer,
+    ) {
         let Some(log) = self.logs.get_mut(&id).filter(|log| log.number == number) else { return };
         match answer {
             TransferAnswer::Written(until) => {
@@ -134,7 +154,9 @@ impl Sender {
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
                 log.adopted = until;
-                leader_of(roles, id).into_iter().for_each(|it| it.note_transferred(self.to.id, log.session, end));
+                leader_of(roles, id)
+                    .into_iter()
+                    .for_each(|it| it.note_transferred(self.to.id, log.session, end));
                 self.finish_if_adopted(cx, roles, id);
             }
             TransferAnswer::Adopted { .. } => {}
@@ -146,7 +168,8 @@ impl Sender {
     }
 
     pub fn handle_loaded(&mut self, range: &LoadedRange) {
-        let is_it = |slot: &&mut Slot| matches!(slot.content, Content::Loading(number) if number == range.number);
+        let is_it =
+            |slot: &&mut Slot| matches!(slot.content, Content::Loading(number) if number == range.number);
         if let Some(slot) = self.slots.iter_mut().find(is_it) {
             slot.content = Content::Loaded(range.until, range.batches.clone());
         }
@@ -182,10 +205,12 @@ impl Sender {
     }
 
     pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
-        for (id, session, stage) in Vec::from_iter(self.logs.iter().map(|(&id, log)| (id, log.session, log.stage))) {
-            match leader_of(roles, id).filter(|leader| leader.is_transferring(self.to.id, session)) {
-                Some(leader) if stage == Stage::Ending || leader.may_transfer(cx, self.to.id, session) => {}
-                Some(_) => self.break_off(cx, id),
+        for (id, session, stage) in
+            Vec::from_iter(self.logs.iter().map(|(&id, log)| (id, log.session, log.stage)))
+        {
+            match leader_of(roles, id).and_then(|leader| leader.may_transfer(cx, self.to.id, session)) {
+                Some(false) if stage != Stage::Ending => self.break_off(cx, id),
+                Some(_) => {}
                 None => _ = self.forget(id),
             }
         }
@@ -201,7 +226,8 @@ impl Sender {
             && (*room > 0 || self.held_bytes() == 0)
             && let Some(id) = self.turns.pop_front()
         {
-            let (log, most) = (self.logs.get_mut(&id).expect("a log that is forgotten loses its turn"), RANGE_BYTES.get());
+            let (log, most) =
+                (self.logs.get_mut(&id).expect("a log that is forgotten loses its turn"), RANGE_BYTES.get());
             let bytes = (cx.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most);
             let plan = cx.store.plan_range(cx.now, id, log.asked, bytes);
             if plan.is_none() && log.segment.is_none() {
@@ -210,19 +236,25 @@ impl Sender {
                 continue;
             }
             // Without a plan, an empty range ends the segment.
-            let (until, expected_bytes, rest, age) =
-                plan.map_or((log.asked, 0, None, Duration::ZERO), |it| (it.until, it.expected_bytes, it.rest_of_segment, it.age));
-            let (size, began) = log.segment.map_or((expected_bytes, cx.now.at), |(size, at)| (size + expected_bytes, at));
+            let (until, expected_bytes, rest, age) = plan
+                .map_or((log.asked, 0, None, Duration::ZERO), |it| {
+                    (it.until, it.expected_bytes, it.rest_of_segment, it.age)
+                });
+            let (size, began) =
+                log.segment.map_or((expected_bytes, cx.now.at), |(size, at)| (size + expected_bytes, at));
             let is_long = size >= RANGES_OF_A_SEGMENT * most || cx.now.at - began >= LONGEST_SEGMENT;
             let ends_segment = rest.is_none_or(|rest| is_long && rest >= size as u64 / 2);
             mark!("replication: a transfer splits a segment", if ends_segment && rest.is_some());
             let (offsets, content) = (log.asked..until, Content::Loading(0));
-            self.slots.push_back_mut(Slot { id, offsets, expected_bytes, age, ends_segment, content }).load(cx);
+            self.slots
+                .push_back_mut(Slot { id, offsets, expected_bytes, age, ends_segment, content })
+                .load(cx);
             (log.asked, log.segment) = (until, (!ends_segment).then_some((size, began)));
             *room = room.saturating_sub(expected_bytes);
             if !ends_segment {
                 self.turns.push_front(id);
-            } else if cx.store.log(id).is_some_and(|ours| ours.bytes_on_disk_after(until) >= most as u64 / 4) {
+            } else if cx.store.log(id).is_some_and(|ours| ours.bytes_on_disk_after(until) >= most as u64 / 4)
+            {
                 self.turns.push_back(id);
             } else {
                 log.stage = Stage::Finishing { may_go_on: true };
@@ -244,7 +276,9 @@ impl Sender {
             && let Content::Loaded(until, batches) = &self.slots[at].content
         {
             let (id, until, batches) = (self.slots[at].id, *until, batches.clone());
-            if leader_of(roles, id).is_some_and(|leader| leader.may_transfer(cx, self.to.id, self.logs[&id].session)) {
+            if leader_of(roles, id).is_some_and(|leader| {
+                leader.may_transfer(cx, self.to.id, self.logs[&id].session) == Some(true)
+            }) {
                 self.send_slot(cx, at, until, batches, outputs);
                 self.finish_if_adopted(cx, roles, id);
             } else {
@@ -253,7 +287,14 @@ impl Sender {
         }
     }
 
-    fn send_slot(&mut self, cx: &mut Context, at: usize, until: Offset, batches: Bytes, outputs: &mut Vec<Output>) {
+    fn send_slot(
+        &mut self,
+        cx: &mut Context,
+        at: usize,
+        until: Offset,
+        batches: Bytes,
+        outputs: &mut Vec<Output>,
+    ) {
         let slot = &mut self.slots[at];
         let (id, offsets, age) = (slot.id, slot.offsets.start..until, slot.age);
         let log = self.logs.get_mut(&id).expect("a log that is forgotten loses its slots");
@@ -265,7 +306,8 @@ impl Sender {
             self.turns.retain(|&it| it != id);
         } else if until < slot.offsets.end {
             mark!("replication: a range is sent in parts");
-            (slot.offsets.start, slot.expected_bytes) = (until, slot.expected_bytes.max(RANGE_BYTES.get() / 4));
+            (slot.offsets.start, slot.expected_bytes) =
+                (until, slot.expected_bytes.max(RANGE_BYTES.get() / 4));
             slot.load(cx);
         } else {
             self.slots.remove(at);

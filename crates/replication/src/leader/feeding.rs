@@ -28,9 +28,18 @@ pub struct LastTransfer {
 
 /// What came of feeding a follower that is behind.
 pub enum Fed {
-    Piece { batches: usize, bytes: usize, hurry: Hurry, more: bool },
+    Piece {
+        batches: usize,
+        bytes: usize,
+        hurry: Hurry,
+        more: bool,
+    },
     /// The caller must begin one, and the follower gets no batch until [`Leader::end_transfer`].
-    Transfer { session: Session, from: Offset, hurry: Hurry },
+    Transfer {
+        session: Session,
+        from: Offset,
+        hurry: Hurry,
+    },
     Loading,
     Later(Hurry),
     Nothing,
@@ -44,9 +53,7 @@ impl Leader {
         }
         let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
-        if let (Feed::Streaming { session, .. }, Some(last)) = (&follower.feed, &follower.last_transfer)
-            && (last.session, last.ended_at) == (*session, None)
-        {
+        if follower.running_transfer().is_some() {
             return Fed::Nothing;
         }
         let (hurry, is_far_behind) = (follower.hurry(), follower.is_worth_a_transfer(cx));
@@ -99,23 +106,18 @@ impl Leader {
     }
 
     fn transferring_to(&mut self, to: BrokerId, session: Session) -> Option<&mut Progress> {
-        let is_running = |last: &LastTransfer| last.session == session && last.ended_at.is_none();
-        let is_open = |it: &Progress| matches!(it.feed, Feed::Streaming { session: open, .. } if open == session);
-        self.follower(to).filter(|it| is_open(it) && it.last_transfer.as_deref().is_some_and(is_running))
+        self.follower(to).filter(|it| it.running_transfer() == Some(session))
     }
 
-    pub fn is_transferring(&mut self, to: BrokerId, session: Session) -> bool {
-        self.transferring_to(to, session).is_some()
-    }
-
-    /// Whether further ranges may follow. Those on their way may hold values, even if the follower's log has none yet.
-    pub fn may_transfer(&mut self, cx: &Context, to: BrokerId, session: Session) -> bool {
-        let log = cx.log(self.id);
-        let Some(follower @ &Progress { feed: Feed::Streaming { sent, .. }, .. }) = self.transferring_to(to, session).map(|it| &*it)
-        else {
-            return false;
-        };
-        !follower.is_throttled_hard(cx) && !would_miss_tombstones(log, sent.max(log.start() + 1), follower.purged())
+    /// Whether further ranges may follow, unless the transfer has ended. Those on their way may hold values, even if the
+    /// follower's log has none yet.
+    pub fn may_transfer(&mut self, cx: &Context, to: BrokerId, session: Session) -> Option<bool> {
+        let (log, follower) = (cx.log(self.id), self.transferring_to(to, session)?);
+        let Feed::Streaming { sent, .. } = follower.feed else { return None };
+        Some(
+            !follower.is_throttled_hard(cx)
+                && !would_miss_tombstones(log, sent.max(log.start() + 1), follower.purged()),
+        )
     }
 
     /// The follower's log now ends here.
@@ -147,6 +149,11 @@ impl Leader {
 }
 
 impl Progress {
+    fn running_transfer(&self) -> Option<Session> {
+        let session = self.last_transfer.as_deref().filter(|last| last.ended_at.is_none())?.session;
+        matches!(self.feed, Feed::Streaming { session: open, .. } if open == session).then_some(session)
+    }
+
     fn hurry(&self) -> Hurry {
         match (self.counts(), self.arriving) {
             (true, _) => Hurry::Urgent,
@@ -161,7 +168,8 @@ impl Progress {
 
     /// At such a rate a transfer would only leave small segments.
     fn is_throttled_hard(&self, cx: &Context) -> bool {
-        self.hurry() == Hurry::Throttled && cx.image.settings().rebuild_bytes_per_second < 4 * RANGE_BYTES.get() as u64
+        self.hurry() == Hurry::Throttled
+            && cx.image.settings().rebuild_bytes_per_second < 4 * RANGE_BYTES.get() as u64
     }
 
     /// A transfer costs round trips, a file and perhaps a checkpoint, which writers should not wait for lightly.

@@ -72,7 +72,11 @@ impl Peer {
     }
 
     pub fn handle_loaded(&mut self, id: PartitionId) {
-        let Some(Link { backlog: Backlog { queues: [.., urgent], awaited, loading, .. }, .. }) = &mut self.link else { return };
+        let Some(Link { backlog: Backlog { queues: [.., urgent], awaited, loading, .. }, .. }) =
+            &mut self.link
+        else {
+            return;
+        };
         for (_, is_awaited) in loading.extract_if(.., |(loading, _)| *loading == id) {
             if is_awaited { &mut *awaited } else { &mut *urgent }.push_front(id);
         }

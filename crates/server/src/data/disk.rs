@@ -27,7 +27,14 @@ pub struct DiskLanes {
 impl DiskLanes {
     pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
         let (journal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
-        Self { disk, done, journal, background, read: Workers::new("read", READERS), transfer: Workers::new("transfer", TRANSFER_THREADS) }
+        Self {
+            disk,
+            done,
+            journal,
+            background,
+            read: Workers::new("read", READERS),
+            transfer: Workers::new("transfer", TRANSFER_THREADS),
+        }
     }
 
     /// Only for a broker that is stopping, since every call blocks.

@@ -12,7 +12,10 @@ const ADOPTS: &str = "storage: a log adopts a transferred segment";
 const BATCHES: i64 = 1000;
 
 /// C has missed a thousand batches, and is still down.
-fn far_behind(configs: &'static [(&str, &str)], story: impl AsyncFnOnce(&Sim, TopicPartition, Producer) + 'static) {
+fn far_behind(
+    configs: &'static [(&str, &str)],
+    story: impl AsyncFnOnce(&Sim, TopicPartition, Producer) + 'static,
+) {
     let lowered = [("replication: bytes of a range", 8)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async move |sim| {
         let partition = sim.create_partition_with("t", &[A, B, C], configs).await;
@@ -79,19 +82,25 @@ fn a_transfer_that_meets_a_fault_halfway_leaves_a_copy_like_the_others() {
 
 #[test]
 fn a_copy_that_was_transferred_knows_its_producers_and_how_old_its_records_are() {
-    far_behind(&[("segment.bytes", "30000"), ("retention.ms", "60000")], async |sim, partition, mut producer| {
-        let mut other = sim.producer(&partition).await;
-        for _ in 0..100 {
-            other.write().await;
-        }
-        sim.sleep(secs(30)).await;
-        sim.start(C);
-        is_back(sim, &partition, secs(5)).await;
-        assert!(times_reached(ADOPTS) > 0);
-        sim.reassign(&partition, Some(&[C, A, B])).await.unwrap();
-        sim.expect(FAILOVER, "it leads", || sim.leader_of(&partition) == Some(C)).await;
-        sim.sleep(ms(500)).await;
-        assert_eq!(producer.try_write_at(C).await.ok(), Some(BATCHES + 101));
-        sim.expect(secs(35), "they expire in time", || sim.log_of(C, &partition).unwrap().start >= BATCHES).await;
-    });
+    far_behind(
+        &[("segment.bytes", "30000"), ("retention.ms", "60000")],
+        async |sim, partition, mut producer| {
+            let mut other = sim.producer(&partition).await;
+            for _ in 0..100 {
+                other.write().await;
+            }
+            sim.sleep(secs(30)).await;
+            sim.start(C);
+            is_back(sim, &partition, secs(5)).await;
+            assert!(times_reached(ADOPTS) > 0);
+            sim.reassign(&partition, Some(&[C, A, B])).await.unwrap();
+            sim.expect(FAILOVER, "it leads", || sim.leader_of(&partition) == Some(C)).await;
+            sim.sleep(ms(500)).await;
+            assert_eq!(producer.try_write_at(C).await.ok(), Some(BATCHES + 101));
+            sim.expect(secs(35), "they expire in time", || {
+                sim.log_of(C, &partition).unwrap().start >= BATCHES
+            })
+            .await;
+        },
+    );
 }

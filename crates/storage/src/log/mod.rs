@@ -429,7 +429,13 @@ impl Log {
 }
 
 /// Takes note of a batch's producer, and of the gaps that compaction has left in it and since `end`.
-fn note_batch(producers: &mut Producers, gaps_before: &mut Offset, header: BatchHeader<'_>, end: Offset, committed: Offset) {
+fn note_batch(
+    producers: &mut Producers,
+    gaps_before: &mut Offset,
+    header: BatchHeader<'_>,
+    end: Offset,
+    committed: Offset,
+) {
     if header.base_offset() > end {
         *gaps_before = header.base_offset();
     }

@@ -17,7 +17,13 @@ pub(crate) struct Learnt {
 
 impl Learnt {
     /// The batch follows those that end at `end`.
-    pub fn note(&mut self, header: BatchHeader<'_>, end: Offset, high_watermark: Offset, producer_budget: u64) {
+    pub fn note(
+        &mut self,
+        header: BatchHeader<'_>,
+        end: Offset,
+        high_watermark: Offset,
+        producer_budget: u64,
+    ) {
         note_batch(&mut self.producers, &mut self.gaps_before, header, end, high_watermark.min(end));
         while let Some(tier) = self.producers.bytes().giving_way(producer_budget) {
             self.producers.evict(tier);
@@ -47,7 +53,9 @@ impl Log {
         let ends = [self.end()].into_iter().chain(segments.iter().map(|segment| segment.end));
         self.tail.weight() == 0
             && ends.is_sorted_by(|earlier, later| earlier < later)
-            && segments.iter().all(|segment| segment.shared.is_none() && (0..segment.end).contains(&segment.base))
+            && segments
+                .iter()
+                .all(|segment| segment.shared.is_none() && (0..segment.end).contains(&segment.base))
     }
 
     pub(super) fn add_segments(&mut self, Transferred { segments, learnt }: &Transferred) {

@@ -35,8 +35,8 @@ use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
-use self::replacing::Replacements;
 use self::receiving::Receiving;
+use self::replacing::Replacements;
 use self::room::Room;
 use self::scrub::Scrub;
 pub use self::sending::PlannedRange;
@@ -386,7 +386,10 @@ impl Store {
     }
 
     fn record(&mut self, id: PartitionId, change: Change) {
-        if matches!(change, Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::Remove) {
+        if matches!(
+            change,
+            Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::Remove
+        ) {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);

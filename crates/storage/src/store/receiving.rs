@@ -216,7 +216,9 @@ impl Store {
             self.clear_stopped_transfers();
         }
         match step.trouble {
-            Some(Trouble::Passing(error)) => tracing::warn!("the transfer of segments of {id} has stopped: {error}"),
+            Some(Trouble::Passing(error)) => {
+                tracing::warn!("the transfer of segments of {id} has stopped: {error}")
+            }
             Some(fatal) => return Err(fatal),
             None => {}
         }
@@ -233,7 +235,13 @@ impl Store {
                 transfer.checked += ranges.len();
                 if let Some(&ReceivedRange { until, ends_segment: true, .. }) = ranges.last() {
                     let (segment, learnt) = (draft.segment.take(), draft.learnt.clone());
-                    transfer.ended.push_back(Ended { ranges: transfer.checked, until, segment, learnt, stage: Stage::Writing });
+                    transfer.ended.push_back(Ended {
+                        ranges: transfer.checked,
+                        until,
+                        segment,
+                        learnt,
+                        stage: Stage::Writing,
+                    });
                     transfer.file = self.upkeep.new_file(id);
                 }
                 transfer.draft = Some(draft);

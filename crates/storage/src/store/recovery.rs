@@ -275,27 +275,27 @@ impl Store {
     }
 }
 
-    fn measure<'a>(disk: &dyn Disk, segments: impl Iterator<Item = &'a Segment>) -> io::Result<Measured> {
-        let (mut grown, mut short, mut unknown) = (Vec::new(), Vec::new(), None);
-        for segment in segments {
-            match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
-                Ok(size) if size > segment.size => grown.push(*segment),
-                Ok(size) if size == segment.size => {}
-                Err(error) if !blames_the_file(&error) => return Err(error),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    let name = segment.file.log_name();
-                    let why = format!(
-                        "{name} may hold the last copy of some records, and cannot be opened ({error}); if that \
+fn measure<'a>(disk: &dyn Disk, segments: impl Iterator<Item = &'a Segment>) -> io::Result<Measured> {
+    let (mut grown, mut short, mut unknown) = (Vec::new(), Vec::new(), None);
+    for segment in segments {
+        match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
+            Ok(size) if size > segment.size => grown.push(*segment),
+            Ok(size) if size == segment.size => {}
+            Err(error) if !blames_the_file(&error) => return Err(error),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                let name = segment.file.log_name();
+                let why = format!(
+                    "{name} may hold the last copy of some records, and cannot be opened ({error}); if that \
                          lasts, move the file out of the folder"
-                    );
-                    unknown = Some(io::Error::new(error.kind(), why));
-                    short.push(segment.file);
-                }
-                _ => short.push(segment.file),
+                );
+                unknown = Some(io::Error::new(error.kind(), why));
+                short.push(segment.file);
             }
+            _ => short.push(segment.file),
         }
-        Ok(Measured { grown, short, unknown })
     }
+    Ok(Measured { grown, short, unknown })
+}
 
 fn names_of<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<String> {
     segments.flat_map(|segment| [segment.file.log_name(), segment.file.index_name()]).collect()

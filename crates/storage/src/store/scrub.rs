@@ -101,22 +101,29 @@ impl Store {
     }
 
     pub(super) fn scrub(&mut self, now: Now) {
-        let Some(due) = self.scrub.due.take_if(|due| *due <= now.at && self.scrub.loading.is_none()) else { return };
+        let Some(due) = self.scrub.due.take_if(|due| *due <= now.at && self.scrub.loading.is_none()) else {
+            return;
+        };
         if self.scrub.parts.is_empty() {
             self.scrub.begin_pass(self.logs.keys().copied());
-            self.scrub.bytes = self.segments().map(|it| it.bytes().max(self.limits.scrub_step / LEAST_SHARE)).sum();
+            self.scrub.bytes =
+                self.segments().map(|it| it.bytes().max(self.limits.scrub_step / LEAST_SHARE)).sum();
         }
         while let Some((id, Range { start, end })) = self.scrub.parts.last().cloned() {
             let whole = || self.logs.get(&id).map_or(0..0, |log| log.start().max(start)..log.end().min(end));
             let mut rest = self.scrub.rest.take().unwrap_or_else(whole);
             if let Some(bytes) = self.scrub_next_range(now, id, &mut rest) {
                 // Once this run has read everything, the next may begin anywhere.
-                if !self.scrub.has_passed && !self.is_full() && now.at - self.scrub.bookmarked_at >= LONGEST_STEP {
+                if !self.scrub.has_passed
+                    && !self.is_full()
+                    && now.at - self.scrub.bookmarked_at >= LONGEST_STEP
+                {
                     self.scrub.bookmarked_at = now.at;
                     self.background.save_bookmark(Bookmark { log: id, offset: rest.start });
                 }
                 let began = due + (now.at - due).saturating_sub(MOST_MADE_UP);
-                (self.scrub.rest, self.scrub.due) = (Some(rest), Some(began + self.scrub.time_for(bytes, &self.limits)));
+                (self.scrub.rest, self.scrub.due) =
+                    (Some(rest), Some(began + self.scrub.time_for(bytes, &self.limits)));
                 return;
             }
             self.scrub.parts.pop();
@@ -135,7 +142,9 @@ impl Store {
                 rest.start = damage.end;
             }
         }
-        let plan = self.plan_range(now, id, rest.start, self.limits.scrub_step as usize).filter(|_| !rest.is_empty())?;
+        let plan = self
+            .plan_range(now, id, rest.start, self.limits.scrub_step as usize)
+            .filter(|_| !rest.is_empty())?;
         self.scrub.loading = Some(self.load_range(id, rest.start..plan.until, plan.expected_bytes)?);
         Some(plan.expected_bytes as u64)
     }

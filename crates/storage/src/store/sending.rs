@@ -59,12 +59,23 @@ impl Store {
 
     /// Has the batches read that end after the first of these offsets, and by the last. Returns the number by which
     /// [`Store::next_range`] will give them, or `None` where [`Store::plan_range`] would.
-    pub fn load_range(&mut self, id: PartitionId, offsets: Range<Offset>, expected_bytes: usize) -> Option<u64> {
+    pub fn load_range(
+        &mut self,
+        id: PartitionId,
+        offsets: Range<Offset>,
+        expected_bytes: usize,
+    ) -> Option<u64> {
         let (segment, end) = self.segment_to_send(id, offsets.start)?;
         self.sending.issued += 1;
         let loaded = LoadedRange { number: self.sending.issued, until: offsets.start, batches: Bytes::new() };
         let (segment, offsets) = (segment.up_to(end), offsets.start..offsets.end.min(end));
-        self.sending.wanted.push_back(Box::new(RangeLoad { segment, offsets, expected_bytes, loaded, error: None }));
+        self.sending.wanted.push_back(Box::new(RangeLoad {
+            segment,
+            offsets,
+            expected_bytes,
+            loaded,
+            error: None,
+        }));
         Some(self.sending.issued)
     }
 
@@ -84,7 +95,10 @@ impl Store {
             self.sending.loaded.push_back(loaded);
         }
         if let Some(ScanError::Damaged(flaw)) = error {
-            self.logs.get_mut(&segment.file.partition).into_iter().for_each(|log| log.last_failed_read = Some(now));
+            self.logs
+                .get_mut(&segment.file.partition)
+                .into_iter()
+                .for_each(|log| log.last_failed_read = Some(now));
             self.note_damage(segment.file, flaw);
         }
     }

@@ -35,7 +35,12 @@ impl Draft {
     }
 
     /// Returns what is to be written of the range, if it has any batch.
-    fn check(&mut self, range: &ReceivedRange, file: FileId, limits: &Limits) -> std::io::Result<Option<Piece>> {
+    fn check(
+        &mut self,
+        range: &ReceivedRange,
+        file: FileId,
+        limits: &Limits,
+    ) -> std::io::Result<Option<Piece>> {
         let (mut rest, mut piece) = (range.batches.clone(), None);
         while !rest.is_empty() {
             let batch = Batch::split_from(&mut rest).map_err(std::io::Error::other)?;
@@ -57,7 +62,13 @@ impl Draft {
 
 pub(crate) enum Task {
     /// The ranges are all of one segment. There is an entry in `pieces` for each.
-    Check { draft: Box<Draft>, file: FileId, ranges: Vec<ReceivedRange>, pieces: Vec<Option<Piece>>, limits: Limits },
+    Check {
+        draft: Box<Draft>,
+        file: FileId,
+        ranges: Vec<ReceivedRange>,
+        pieces: Vec<Option<Piece>>,
+        limits: Limits,
+    },
     /// With the number of ranges before it.
     Write(usize, Piece),
     Sync(Segment),

@@ -255,7 +255,8 @@ fn the_scrub_ends_within_its_period_however_much_is_stored_and_not_long_before()
         let mut rig = Rig::new(keep_all());
         rig.fill(batches);
         rig.wait(5);
-        let (name, size) = rig.segment_files().into_iter().max_by_key(|(name, _)| (name.len(), name.clone())).unwrap();
+        let (name, size) =
+            rig.segment_files().into_iter().max_by_key(|(name, _)| (name.len(), name.clone())).unwrap();
         rig.disk.flip_bit(&name, size * 4);
         rig.store.set_scrub_period(std::time::Duration::from_secs(60));
         let found_after = (1..600).find(|_| {

@@ -37,7 +37,13 @@ fn ranges(leader: &mut Rig, mut from: Offset) -> Vec<ReceivedRange> {
         let (loaded, arrived) = (leader.store.next_range()?, leader.store.timekeeper().time(leader.now));
         from = loaded.until;
         let ends_segment = plan.rest_of_segment.is_none();
-        Some(ReceivedRange { batches: loaded.batches, until: from, high_watermark: from, arrived, ends_segment })
+        Some(ReceivedRange {
+            batches: loaded.batches,
+            until: from,
+            high_watermark: from,
+            arrived,
+            ends_segment,
+        })
     };
     std::iter::from_fn(next).collect()
 }
@@ -61,7 +67,8 @@ fn assert_is_prefix(rig: &mut Rig, batches: &[Batch]) -> usize {
 fn a_power_cut_at_any_moment_leaves_a_prefix_with_all_that_was_synced() {
     for seed in 0..10 {
         let (batches, ranges, mut rig) = begun();
-        let (last, mut ranges, mut rng) = (ranges.last().unwrap().until, ranges.into_iter(), SmallRng::seed_from_u64(seed));
+        let (last, mut ranges, mut rng) =
+            (ranges.last().unwrap().until, ranges.into_iter(), SmallRng::seed_from_u64(seed));
         let mut adopted = vec![(rig.store.written(), HELD as Offset)];
         assert!(last > 70);
         for step in 0.. {

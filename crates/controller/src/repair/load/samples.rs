@@ -57,7 +57,8 @@ impl Samples {
         }
         let earlier = self.reporters.get(&from.id).filter(|it| it.incarnation == from.incarnation);
         let noted = earlier.map(|it| it.noted).filter(|noted| noted.is_near(report.disk));
-        let mut is_news = noted.is_none() || earlier.is_some_and(|it| it.owed_compactions != report.owed_compactions);
+        let mut is_news =
+            noted.is_none() || earlier.is_some_and(|it| it.owed_compactions != report.owed_compactions);
         let periods = MISSED_REPORTS + if report.has_traffic() { 0 } else { 2 * UsageReport::IDLE_PERIODS };
         let reporter = Reporter {
             incarnation: from.incarnation,
