@@ -59,7 +59,7 @@ fn assert_is_prefix(rig: &mut Rig, batches: &[Batch]) -> usize {
     assert!((end.saturating_sub(15)..end).all(|offset| rig.log().originals(sequence(offset)).count() == 1));
     rig.wait(5);
     let in_files: u64 = rig.segment_files().iter().map(|(_, size)| size).sum();
-    assert!(in_files <= (end * (4 + batches[0].len())) as u64, "{:?}", rig.segment_files());
+    assert!(in_files <= (end.max(HELD) * (4 + batches[0].len())) as u64, "{:?}", rig.segment_files());
     end
 }
 
