@@ -194,11 +194,11 @@ pub fn sweep(
         if before.leader.is_some_and(|leader| restarted.get(&leader) == Some(&Restart::Heir)) {
             // Its followers may hold records of this epoch that it had not synced, and they have their links already.
             let has_stayed = |broker| !restarted.contains_key(&broker) && draft.is_serving(broker);
-            after.leader = leadership::successor(draft, &after, has_stayed);
+            after.leader = leadership::successor(draft, id, &after, has_stayed);
             after.epoch = before.epoch.next();
             mark!("controller: a leader restarts, and stays trusted");
         }
-        leadership::settle(draft, id.topic, &mut after);
+        leadership::settle(draft, id, &mut after);
         health::make_way_for_restarted(draft, &mut after);
         if after != *before {
             tally.add(draft.change(id, before, after));

@@ -87,6 +87,10 @@ impl<'a> Draft<'a> {
         matches!(self.fitness(broker), Fitness::Stalled | Fitness::Slow)
     }
 
+    pub fn owes_compaction(&self, id: PartitionId, broker: BrokerId) -> bool {
+        self.history.owed_compactions.until(self.now(), id, broker).is_some()
+    }
+
     pub fn can_lead(&self, replica: &Replica) -> bool {
         replica.standing == Standing::Trusted && self.live.contains_key(&replica.broker)
     }

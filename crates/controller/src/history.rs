@@ -5,6 +5,8 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment};
 use shoal_metadata::{AgeClock, Broker, Image};
 
+use crate::owed_compactions::OwedCompactions;
+
 /// Long enough for every broker to have either registered again or been fenced.
 const BLACKOUT_LASTS: Duration = Duration::from_secs(10);
 
@@ -12,13 +14,14 @@ pub struct History {
     pub me: BrokerId,
     pub term_began: Moment,
     pub clock: AgeClock,
+    pub owed_compactions: OwedCompactions,
     /// A controller that is elected before it has registered its restart has come out of a blackout.
     blackout_ended: Option<Moment>,
 }
 
 impl History {
     pub fn new(me: BrokerId, term_began: Moment, clock: AgeClock) -> Self {
-        Self { me, term_began, clock, blackout_ended: None }
+        Self { me, term_began, clock, owed_compactions: OwedCompactions::default(), blackout_ended: None }
     }
 
     /// A controller may take office before it has applied its predecessor's last records.

@@ -19,10 +19,10 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
         }
         if !draft.is_serving(leader.id) {
             // A leader that is full or demoted may just have vouched for its successor.
-            leadership::settle(draft, proposal.partition.topic, &mut after);
+            leadership::settle(draft, proposal.partition, &mut after);
         } else if after.is_moving() {
             // Whomever we dropped here, the leader would propose again at once.
-            leadership::advance_move(draft, proposal.partition.topic, &mut after);
+            leadership::advance_move(draft, proposal.partition, &mut after);
         }
     }
     // Also when refused: the new version tells the leader that this proposal can never take effect.
@@ -84,7 +84,7 @@ pub fn distrust(
         if able.count() >= after.least_in_sync() {
             after.replicas[at].standing = Standing::Behind;
         }
-        leadership::settle(draft, id.topic, &mut after);
+        leadership::settle(draft, id, &mut after);
         // Also when nothing else differs: a new epoch voids what the copy has acknowledged or reported.
         after.epoch = before.epoch.next();
         tally.add(draft.change(id, &before, after));

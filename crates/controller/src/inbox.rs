@@ -97,6 +97,7 @@ impl Inbox {
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportOwedCompactions(owed) => owed.len(),
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),

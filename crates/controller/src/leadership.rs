@@ -10,26 +10,27 @@ use crate::draft::{Candidate, Draft, Lead};
 use crate::{health, words};
 
 /// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
-pub fn settle(draft: &Draft, topic: TopicId, partition: &mut Partition) {
-    advance_move(draft, topic, partition);
+pub fn settle(draft: &Draft, id: PartitionId, partition: &mut Partition) {
+    advance_move(draft, id, partition);
     // After a blackout the members that would remain only look live. If one of them never came back, the
     // member dropped here would be missed as the second witness. Leaders, who hear them, may still shrink.
     if !draft.history.is_after_blackout(draft.now()) {
-        shrink(draft, topic, partition);
+        shrink(draft, id.topic, partition);
     }
 }
 
 /// As [`settle`], but it drops nobody from the in-sync set.
-pub fn advance_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
+pub fn advance_move(draft: &Draft, id: PartitionId, partition: &mut Partition) {
     if !partition.is_narrowing() {
-        complete_move(draft, topic, partition);
+        complete_move(draft, id.topic, partition);
     }
-    elect(draft, partition);
+    elect(draft, id, partition);
 }
 
 /// The best leader among the `allowed` brokers. Counting what each has gained spreads a dead broker's load.
 pub fn successor(
     draft: &Draft,
+    id: PartitionId,
     partition: &Partition,
     allowed: impl Fn(BrokerId) -> bool,
 ) -> Option<BrokerId> {
@@ -38,7 +39,16 @@ pub fn successor(
         let Candidate { fitness, gained } = draft.candidate(replica.broker)?;
         let is_leaving = replica.motion == Motion::Leaving;
         let is_second_choice = partition.load_leader != Some(replica.broker);
-        Some(((Reverse(fitness), is_leaving, is_second_choice, gained), replica.broker))
+        Some((
+            (
+                Reverse(fitness),
+                draft.owes_compaction(id, replica.broker),
+                is_leaving,
+                is_second_choice,
+                gained,
+            ),
+            replica.broker,
+        ))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }
@@ -75,7 +85,7 @@ pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     }
 }
 
-fn elect(draft: &Draft, partition: &mut Partition) {
+fn elect(draft: &Draft, id: PartitionId, partition: &mut Partition) {
     let sitting = partition.leader.and_then(|leader| partition.replica(leader));
     let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
     // A leader that has lost its standing counts among the replicas that could hold an election.
@@ -85,10 +95,10 @@ fn elect(draft: &Draft, partition: &mut Partition) {
         Some(leader) => {
             let is_better =
                 |fitness| fitness > draft.fitness(leader) && Fitness::may(fitness, Task::StoreWrites);
-            successor(draft, partition, |broker| is_better(draft.fitness(broker))).or(sitting)
+            successor(draft, id, partition, |broker| is_better(draft.fitness(broker))).or(sitting)
         }
         // A demoted broker that has made way for restarted replicas must not take the partition back before they elect.
-        None => successor(draft, partition, |it| !health::must_make_way(draft, partition, it)),
+        None => successor(draft, id, partition, |it| !health::must_make_way(draft, partition, it)),
     };
 }
 

@@ -26,6 +26,7 @@ mod lineages;
 mod losses;
 mod missing_topics;
 mod names;
+mod owed_compactions;
 mod placement;
 mod reassignment;
 mod recovery;
@@ -115,7 +116,12 @@ impl Controller {
     }
 
     pub fn handle_request(&mut self, now: Now, from: Sender, request: Request) {
-        self.inbox.add_request(now.at, from, request);
+        match request {
+            Request::ReportOwedCompactions(owed) => {
+                self.history.owed_compactions.hear(now.at, from.id, owed.into_iter())
+            }
+            request => self.inbox.add_request(now.at, from, request),
+        }
     }
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
@@ -215,6 +221,7 @@ impl Controller {
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)
+                | Request::ReportOwedCompactions(_)
                 | Request::Register { .. }
                 | Request::Claim(_)
                 | Request::ReleaseIps(_)

@@ -26,7 +26,7 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     if after.in_sync().count() < after.least_in_sync() {
         start_from_the_arrival(&mut after);
     }
-    leadership::settle(draft, id.topic, &mut after);
+    leadership::settle(draft, id, &mut after);
     let began = original_assignment(draft.image(), id, before);
     let shows_it = |shown: Vec<_>| shown.len() == began.len() && shown.iter().all(|it| began.contains(it));
     let hidden = (after.is_moving() && !shows_it(origin(&after))).then_some(began);
@@ -70,7 +70,7 @@ pub fn hear_verified(draft: &mut Draft, broker: BrokerId, verified: &[(Partition
         let mut after = before.clone();
         leadership::complete_move(draft, id.topic, &mut after);
         if after != before {
-            leadership::settle(draft, id.topic, &mut after);
+            leadership::settle(draft, id, &mut after);
             draft.change(id, &before, after);
         }
     }

@@ -140,7 +140,7 @@ impl Reports {
         let next = ahead.map_or(before.epoch.next(), |stamp| leap_past(draft, stamp));
         after.epoch = after.epoch.max(next).max(by_date);
         let epoch = after.epoch;
-        leadership::settle(draft, id.topic, &mut after);
+        leadership::settle(draft, id, &mut after);
         draft.change(id, before, after);
         epoch
     }

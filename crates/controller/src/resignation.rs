@@ -147,7 +147,7 @@ impl Resignations {
         };
         let would_help = || {
             1 + content >= draft.min_in_sync(id.topic, partition)
-                || leadership::successor(draft, partition, is_better).is_some()
+                || leadership::successor(draft, id, partition, is_better).is_some()
         };
         content == 0 || longest >= TIME_TO_DROP && would_help()
     }
@@ -166,7 +166,7 @@ impl Resignations {
         for &(id, epoch) in led {
             let Some(before) = draft.image().partition(id).cloned() else { continue };
             let is_eligible = |broker| broker != leader && draft.fitness(broker).may(Task::StoreWrites);
-            let has_successor = leadership::successor(draft, &before, is_eligible).is_some();
+            let has_successor = leadership::successor(draft, id, &before, is_eligible).is_some();
             let is_replaceable =
                 has_successor || word == Word::Followers && health::can_elect_another(draft, &before);
             if before.leader != Some(leader) || before.epoch != epoch || !is_replaceable {
@@ -185,8 +185,8 @@ impl Resignations {
                     && (insisted_for >= DESPERATE_AFTER || !self.spells.contains_key(&broker))
             };
             let is_best = |broker| may_succeed(broker) && self.is_go_between(now, broker, id, &before);
-            let successor = leadership::successor(draft, &before, is_best)
-                .or_else(|| leadership::successor(draft, &before, may_succeed));
+            let successor = leadership::successor(draft, id, &before, is_best)
+                .or_else(|| leadership::successor(draft, id, &before, may_succeed));
             if successor.is_some() || !has_successor && before.in_sync().any(may_succeed) {
                 tally.add(draft.change(id, &before, Partition { leader: successor, ..before.clone() }));
                 moved.push(id);

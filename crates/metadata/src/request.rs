@@ -83,6 +83,8 @@ pub enum Request {
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
     /// The sender's clients keep asking for a topic of this name, and there is none.
     ReportMissingTopic(String),
+    /// The sender could not serve these from their starts until it has compacted them.
+    ReportOwedCompactions(Vec<PartitionId>),
 }
 
 impl Request {
@@ -102,6 +104,7 @@ impl Request {
             | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
+            | Self::ReportOwedCompactions(_)
             | Self::ReportDropped(_) => true,
             _ => false,
         }

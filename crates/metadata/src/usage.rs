@@ -1,7 +1,6 @@
 //! What a broker tells the controller about its disk, and about the partitions that it leads. Reports never enter the
 //! metadata log.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -55,8 +54,6 @@ pub struct UsageReport {
     pub disk: DiskUsage,
     /// Some of the sender's work is late. It may carry little only because it is slow.
     pub stalled: bool,
-    /// The logs that it could not serve from their starts until it has compacted them.
-    pub owed_compactions: BTreeSet<PartitionId>,
 }
 
 impl UsageReport {

@@ -160,6 +160,7 @@ impl DataPlane {
             DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
+                replicas.report_owed_compactions();
                 self.outputs
                     .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
                 let of_old_logs = replicas.review_leftovers(now);

@@ -48,6 +48,8 @@ pub struct Context {
     pub rounds: u64,
     /// The last of those for which the controller has given it.
     pub echoed: u64,
+    /// Those that have yet to be reported.
+    pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
 }
 

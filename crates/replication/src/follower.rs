@@ -258,6 +258,7 @@ impl Follower {
         cx.store.ask_to_compact(id, before);
         cx.store.promise(id, if is_binding { before } else { 0 });
         cx.store.age_tombstones(cx.now, id, aging_before.min(before));
+        cx.report_if_compaction_is_owed(id);
         self.promise_what_is_clean(cx);
     }
 

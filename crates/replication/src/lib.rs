@@ -29,6 +29,7 @@ mod leftovers;
 mod link;
 mod message;
 mod notice;
+mod owed_compactions;
 mod patience;
 mod replacing;
 mod replicas;

@@ -88,6 +88,7 @@ impl Replicas {
             attempts: 0,
             rounds: 0,
             echoed: 0,
+            owed_compactions: Vec::new(),
             expiries: Expiries::default(),
         };
         Self {
@@ -210,6 +211,7 @@ impl Replicas {
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
+        outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
             self.cx.links.flush(outputs);

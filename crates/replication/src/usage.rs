@@ -1,11 +1,10 @@
 //! Counting each led partition's traffic and size, so that the controller can balance brokers by their load, and
 //! moves replicas only to disks with room.
 
-use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, PartitionId};
+use shoal_base::{Moment, Now};
 use shoal_metadata::{DiskUsage, Usage, UsageReport};
 
 use crate::Replicas;
@@ -50,7 +49,6 @@ pub struct UsageReporter {
     period_began: Moment,
     /// The last report, if it showed no traffic and left out no partition.
     idle: Option<Idle>,
-    owed_compactions: BTreeSet<PartitionId>,
 }
 
 struct Idle {
@@ -67,12 +65,7 @@ impl Replicas {
         self.review_room(now, disk);
         let (cx, reporter) = (&self.cx, &mut self.usage_reporter);
         let elapsed = now.at - reporter.period_began;
-        let owes =
-            |id: &PartitionId| cx.store.log(*id).is_some_and(|log| log.must_compact_first(log.start()));
-        let owed_compactions: BTreeSet<_> = self.roles.keys().copied().filter(owes).collect();
-        // The controller must know before it hands their leadership back.
-        let is_urgent = !owed_compactions.is_subset(&reporter.owed_compactions);
-        if cx.image.index == 0 || elapsed < UsageReport::period(&cx.image) && !is_urgent {
+        if cx.image.index == 0 || elapsed < UsageReport::period(&cx.image) {
             return None;
         }
         reporter.period_began = now.at;
@@ -80,13 +73,11 @@ impl Replicas {
             Role::Leader(leader) => Some((id, leader.usage.take_rates(elapsed, cx.log(id).bytes())?)),
             _ => None,
         });
-        let stalled = cx.store.health(now).stall.is_some();
-        let has_owed = !mem::replace(&mut reporter.owed_compactions, owed_compactions.clone()).is_empty();
-        let report = UsageReport { partitions: led.collect(), disk, stalled, owed_compactions };
+        let report =
+            UsageReport { partitions: led.collect(), disk, stalled: cx.store.health(now).stall.is_some() };
 
         let leaders = self.roles.values().filter(|role| matches!(role, Role::Leader(_))).count();
-        let is_idle =
-            !(report.has_traffic() || stalled || has_owed || is_urgent) && report.partitions.len() == leaders;
+        let is_idle = !report.has_traffic() && !report.stalled && report.partitions.len() == leaders;
         if let Some(last) = &mut reporter.idle
             && is_idle
             && last.sent > cx.controller_since

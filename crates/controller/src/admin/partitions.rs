@@ -72,6 +72,11 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
             format!("Broker {} is down, full, demoted or not in sync; try again later.", first.broker);
         return refuse(RefusalKind::PreferredUnavailable, message);
     }
+    if draft.owes_compaction(id, first.broker) {
+        let message =
+            format!("Broker {} must compact its copy before it can serve it; try again later.", first.broker);
+        return refuse(RefusalKind::PreferredUnavailable, message);
+    }
     draft.change(id, &before, Partition { leader: Some(first.broker), load_leader: None, ..before.clone() });
     Ok(())
 }

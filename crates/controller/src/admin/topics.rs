@@ -222,15 +222,15 @@ fn choose_copies(image: &Image, asked: Option<u16>, default: usize) -> Answer<us
 }
 
 fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
-    let settled = |brokers| {
+    let first = draft.image().topic(id).map_or(0, |topic| topic.partitions.len() as u32);
+    let settled = |(index, brokers)| {
         let (epoch, version) = (LeaderEpoch(i32::MAX - EPOCHS.get()), u32::MAX - VERSIONS.get());
         let epoch = epoch.max(draft.image().first_epochs.of_new_partitions());
         let mut partition = Partition { epoch, version, ..Partition::new(brokers) };
-        leadership::settle(draft, id, &mut partition);
+        leadership::settle(draft, shoal_base::PartitionId { topic: id, index }, &mut partition);
         partition
     };
-    let partitions: Vec<_> = assignment.lists.into_iter().map(settled).collect();
-    let first = draft.image().topic(id).map_or(0, |topic| topic.partitions.len() as u32);
+    let partitions: Vec<_> = (first..).zip(assignment.lists).map(settled).collect();
     let added = first..first + partitions.len() as u32;
     draft.push(Record::PartitionsAdded(id, partitions));
     if assignment.by_hand {

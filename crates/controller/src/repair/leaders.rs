@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Partition, Standing, Task};
 
-use super::{Alarm, STEADY_AFTER, Samples};
+use super::{Alarm, STEADY_AFTER};
 use crate::draft::Draft;
 use crate::words;
 
@@ -26,7 +26,7 @@ pub struct Homecoming {
 }
 
 impl Homecoming {
-    pub(super) fn step(&mut self, draft: &mut Draft, samples: &Samples, alarm: &mut Alarm) {
+    pub(super) fn step(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
         let image = draft.image().clone();
         let earlier = mem::take(&mut self.ready);
         if !image.settings().balance_leaders {
@@ -53,11 +53,12 @@ impl Homecoming {
             };
             let unchanged = earlier.get(&id).filter(|(version, _)| *version == partition.version);
             let since = unchanged.map_or(draft.now(), |&(_, since)| since);
+            let owes_compaction_until = draft.history.owed_compactions.until(draft.now(), id, first.broker);
             if alarm.has_passed(since + STEADY_AFTER.get())
                 && welcome.contains(&first.broker)
                 && moved < STEP
                 && candidate.gained < step_of(first.broker)
-                && !samples.owes_compaction(first.broker, id)
+                && owes_compaction_until.is_none_or(|until| alarm.has_passed(until))
             {
                 draft.change(id, partition, Partition { leader: Some(first.broker), ..partition.clone() });
                 moved += 1;

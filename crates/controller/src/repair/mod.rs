@@ -161,7 +161,7 @@ impl Repair {
         let mut alarm = Alarm { now, next: None };
         end_hold_downs(draft, &mut alarm);
         self.move_copies(draft, &mut alarm);
-        self.homecoming.step(draft, &self.samples, &mut alarm);
+        self.homecoming.step(draft, &mut alarm);
         self.dismiss_drained(draft, &mut alarm);
 
         let partitions = draft.image().partition_count();

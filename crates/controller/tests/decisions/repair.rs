@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Admin, Motion, NewPartitions, Request, Topic};
+use shoal_metadata::{Admin, Motion, NewPartitions, RefusalKind, Request, Topic};
 
-use crate::world::{World, ids};
+use crate::world::{P, World, ids};
 
 fn world(brokers: i32, racks: i32) -> World {
     let mut world = World::new(brokers, racks);
@@ -236,4 +236,25 @@ fn thousands_of_leaders_go_back_within_seconds_but_not_at_once() {
     assert!((1..2500).contains(&world.leaders().least));
     world.run(7);
     assert_whole(&world, 3);
+}
+
+#[test]
+fn a_replica_that_owes_a_compaction_leads_only_if_no_other_can() {
+    let mut world = World::with_one_partition(4);
+    let leader = |world: &World| world.image.partition(P).unwrap().leader.unwrap().0;
+    world.fence([1]);
+    world.restart([1]);
+    for _ in 0..10 {
+        world.send(1, Request::ReportOwedCompactions(vec![P]));
+        world.run(1);
+    }
+    assert_eq!(world.admin(Admin::ElectPreferred(P)), Err(RefusalKind::PreferredUnavailable));
+    assert_eq!(leader(&world), 2);
+    world.fence([2]);
+    assert_eq!(leader(&world), 3);
+    world.run(5);
+    assert_eq!(leader(&world), 1);
+    world.send(3, Request::ReportOwedCompactions(vec![P]));
+    world.fence([1]);
+    assert_eq!(leader(&world), 3);
 }

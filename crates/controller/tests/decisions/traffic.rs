@@ -80,7 +80,7 @@ impl Traffic {
             let disk = DiskUsage { stored_bytes: held.map(|(_, bytes)| bytes).sum(), free_bytes };
             reports.insert(
                 id,
-                UsageReport { disk, stalled: self.stalled.contains(&id), ..UsageReport::default() },
+                UsageReport { partitions: Vec::new(), disk, stalled: self.stalled.contains(&id) },
             );
         }
         for (id, partition) in world.image.partitions() {

@@ -42,6 +42,7 @@ struct Candidate<'a> {
     leader: Seat,
     /// A person chose its replicas, so only its leadership may move.
     pinned: bool,
+    /// Or it must stay as it is for another reason.
     moved: bool,
 }
 
@@ -89,7 +90,6 @@ impl<'a> Round<'a> {
                 let (weight, preferred) = (sample.average, partition.preferred().broker);
                 let is_at_rest = partition.leader == Some(preferred)
                     && !partition.is_moving()
-                    && !partition.brokers().any(|broker| samples.owes_compaction(broker, id))
                     && partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
                 if !is_at_rest
                     || scales.size(weight) < least
@@ -120,6 +120,9 @@ impl<'a> Round<'a> {
     /// Returns how many were moved.
     pub fn move_leaders(&mut self, draft: &mut Draft) -> usize {
         self.effort = 0;
+        for Candidate { id, partition, moved, .. } in &mut self.candidates {
+            *moved |= partition.brokers().any(|broker| draft.owes_compaction(*id, broker));
+        }
         let mut moved = 0;
         while self.effort < EFFORT {
             // A pair costs two moves, so it is the second choice.

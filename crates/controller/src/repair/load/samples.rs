@@ -3,10 +3,8 @@
 //! Traffic is kept by partition and not by broker. A broker's load is worked out from the image, so it is right
 //! as soon as a move is decided, and no move is made twice because reports lag behind.
 
-use std::collections::BTreeSet;
-
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, TopicId, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, TopicId};
 use shoal_metadata::{Broker, DiskUsage, Image, Usage, UsageReport};
 
 use super::weight::{Measure, Weight};
@@ -38,7 +36,6 @@ struct Reporter {
     /// Its disk as it was when that was last news.
     noted: DiskUsage,
     stalled: bool,
-    owed_compactions: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
@@ -50,15 +47,14 @@ pub struct Samples {
 }
 
 impl Samples {
-    /// Returns whether the report tells something new about the room for moves, or about who could lead.
+    /// Returns whether the report tells something new about the room for moves.
     pub fn add(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) -> bool {
         if report.disk.stored_bytes > LARGEST_DISK {
             return false;
         }
         let earlier = self.reporters.get(&from.id).filter(|it| it.incarnation == from.incarnation);
         let noted = earlier.map(|it| it.noted).filter(|noted| noted.is_near(report.disk));
-        let mut is_news =
-            noted.is_none() || earlier.is_some_and(|it| it.owed_compactions != report.owed_compactions);
+        let mut is_news = noted.is_none();
         let periods = MISSED_REPORTS + if report.has_traffic() { 0 } else { 2 * UsageReport::IDLE_PERIODS };
         let reporter = Reporter {
             incarnation: from.incarnation,
@@ -66,7 +62,6 @@ impl Samples {
             disk: report.disk,
             noted: noted.unwrap_or(report.disk),
             stalled: report.stalled,
-            owed_compactions: report.owed_compactions.clone(),
         };
         self.reporters.insert(from.id, reporter);
         for &(id, usage) in &report.partitions {
@@ -112,13 +107,6 @@ impl Samples {
     /// As the broker's present run last reported it.
     pub fn disk(&self, broker: &Broker) -> Option<DiskUsage> {
         self.reporters.get(&broker.id()).filter(|it| it.incarnation == broker.incarnation()).map(|it| it.disk)
-    }
-
-    /// Whether the partition's readers would have to wait, if this broker led it.
-    pub fn owes_compaction(&self, broker: BrokerId, id: PartitionId) -> bool {
-        let owes = self.reporters.get(&broker).is_some_and(|it| it.owed_compactions.contains(&id));
-        mark!("controller: a replica must compact before it leads", if owes);
-        owes
     }
 
     /// The free space on a broker's disk. `None` unless it has lately reported that it keeps up with its work.
