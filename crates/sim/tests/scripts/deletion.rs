@@ -443,6 +443,28 @@ fn nor_does_one_that_takes_long_to_compact() {
     read_from_a_leader_that_missed_a_purge(secs(7));
 }
 
+#[test]
+fn leadership_goes_back_only_once_the_replica_has_compacted_however_soon_it_is_asked_for() {
+    apart(async move |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        let mut producer = sim.producer(&partition).await;
+        (producer.record_bytes, producer.tombstone_share) = (1, 0.7);
+        producer.enqueue(80).await;
+        producer.flush().await;
+        drop_follower(sim, &partition, A).await;
+        sim.expect(secs(20), "B purges", || sim.log_of(B, &partition).unwrap().purged == 80).await;
+        sim.delay_jobs(A, JobKind::Segments, ms(700));
+        sim.start(A);
+        let began = sim.now();
+        while sim.leader_of(&partition) != Some(A) {
+            assert!(sim.now() - began < secs(60), "it never leads again");
+            _ = sim.elect_preferred_leaders().await;
+        }
+        sim.expect(secs(1), "A knows", || leader_in(&sim.image_of(A).unwrap(), &partition) == Some(A)).await;
+        sim.within(ms(500), "it is read at once", sim.consumer(&partition).read_to(80)).await;
+    });
+}
+
 /// That disk has every record, but has forgotten the promise to compact them.
 #[test]
 fn nor_does_an_election_beside_an_old_disk_bring_such_a_value_back() {
