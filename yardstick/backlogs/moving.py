@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import nullcontext
 
 from backlogs.session import Json, Session, spread
 
@@ -47,13 +48,13 @@ def check_copy(session: Session) -> None:
     session.check("old")
 
 
-def rebuild(session: Session) -> Iterator[Json]:
+def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
     session.create({"old": spread(session.row.partitions)})
     session.fill("old", session.row.size)
     session.check("old")
     disk_mb_s = synced_mb_s(session)
     session.part_zones()
-    with session.live_writers() as live:
+    with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
         await_return(session)
@@ -63,6 +64,10 @@ def rebuild(session: Session) -> Iterator[Json]:
         yield {"s": seconds} | rates | {"cpu_s": used()["cpu_s"]} | live()
     if seconds < float("inf"):
         check_copy(session)
+
+
+def rebuild_alone(session: Session) -> Iterator[Json]:
+    return rebuild(session, has_writers=False)
 
 
 def away(session: Session) -> Iterator[Json]:
