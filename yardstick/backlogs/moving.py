@@ -57,6 +57,7 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
     with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
+            time.sleep(1.2)  # A broker takes its writers to be live for a second.
         await_return(session)
         live()
         used, seconds = session.usage(), session.seconds_until(session.in_sync)

@@ -8,12 +8,15 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_base::{Moment, Threshold, mark, threshold};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const USUAL_INTERVALS: usize = 25;
+/// What is usual is known from so many intervals, for so long.
+const USUAL_INTERVALS: RangeInclusive<usize> = 5..=25;
+const USUAL_FOR: Duration = Duration::from_secs(60);
 const TOLERATED: f64 = 1.3;
 /// With these the rate settles where two intervals in five are too slow.
 const RISE: f64 = 1.25;
@@ -45,6 +48,7 @@ pub struct Pace {
     interval: Interval,
     last_write: Option<Moment>,
     usual: VecDeque<Duration>,
+    usual_as_of: Moment,
     is_at_least_rate: bool,
     paced: Debt,
     throttled: Debt,
@@ -104,26 +108,34 @@ impl Pace {
         let least = LEAST_RATE.get() as f64 + OUTRUN * missed as f64 / seconds;
         let (first, used) = (FIRST_RATE * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
+        let mut suffers = false;
         if let Some(longest) = longest_wait {
             self.last_write = Some(began);
             if sent == 0 || self.is_at_least_rate {
-                self.usual.truncate(USUAL_INTERVALS - 1);
                 self.usual.push_front(longest);
+                self.usual.truncate(*USUAL_INTERVALS.end());
+                self.usual_as_of = self.now;
+            } else if self.now - self.usual_as_of > USUAL_FOR {
+                self.usual.clear();
             }
-            // Writers that came after the catching up began are taken to suffer, until the least rate has shown what is usual.
-            let suffers = sent > 0 && self.usual().is_none_or(|usual| longest > usual.mul_f64(TOLERATED));
+            // Writers are taken to suffer until the least rate has shown what is usual.
+            suffers = sent > 0 && self.usual().is_none_or(|usual| longest > usual.mul_f64(TOLERATED));
             mark!("replication: catching up slows down for live writes", if suffers);
             rate = if suffers { rate.min(used) * FALL } else { rate * RISE };
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
-        self.is_at_least_rate = has_writers && rate <= least;
+        let was_at_least_rate = mem::replace(&mut self.is_at_least_rate, has_writers && rate <= least);
+        if self.is_at_least_rate && !was_at_least_rate && suffers {
+            // Slowing down has not helped.
+            self.usual.clear();
+        }
         self.paced.per_second = has_writers.then_some(rate.max(least));
     }
 
     fn usual(&self) -> Option<Duration> {
         let mut waits = Vec::from(self.usual.clone());
         waits.sort_unstable();
-        waits.get(waits.len() / 2).copied()
+        USUAL_INTERVALS.contains(&waits.len()).then(|| waits[waits.len() / 2])
     }
 
     /// What is in less of a hurry must wait.
