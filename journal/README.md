@@ -33,7 +33,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
-- [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond.
+- [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
+- [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [gathering-under-congestion](gathering-under-congestion.md): a longer wait that makes writes quicker, while the network is full.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
@@ -79,6 +80,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
+| [daily-work](daily-work.md) | Units, Kafka's flags, a stuck group, and two small faults of stock consumers |
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.

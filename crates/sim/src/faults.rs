@@ -164,6 +164,11 @@ impl Sim {
         self.world().network.weather = weather;
     }
 
+    /// These requests of the broker's data thread never reach a controller.
+    pub fn lose_requests(&self, broker: BrokerId, is_lost: fn(&shoal_metadata::Request) -> bool) {
+        self.world().machine_mut(broker).loses_request = is_lost;
+    }
+
     /// Control messages, and so the metadata log, reach the broker this late. Gossip and links do not.
     pub fn delay_metadata(&self, broker: BrokerId, lag: Duration) {
         info!("* b{broker}'s metadata is {lag:?} late");

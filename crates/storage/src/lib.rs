@@ -50,7 +50,8 @@ pub use log::{
     Reign, SequenceCheck,
 };
 pub use mend::Patch;
+pub use reads::Reader;
 pub use set_aside::{Certainty, SetAsideFile};
-pub use store::{Health, Lookup, Notice, PlannedRange, ProducerUsage, Store, Unfitting};
+pub use store::{Health, Lookup, Notice, Pick, PlannedRange, ProducerUsage, Query, Span, Store, Unfitting};
 pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;

@@ -28,7 +28,7 @@ pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
 use self::parse_pool::ParsePool;
-use self::socket_threads::SocketThreads;
+use self::socket_threads::{LONG_WRITE_BYTES, SocketThreads};
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::events::{Mailbox, Reactor, Source};
@@ -133,9 +133,13 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let unread = earliest([self.links.deadline(), self.clients.scheduler.deadline()]);
-            deadline = earliest([self.plane.deadline(), unread, accepting]);
-            if unread.is_none_or(|due| due > now.at) {
+            let undone = earliest([
+                self.links.deadline(),
+                self.clients.flush_deadline(),
+                self.clients.scheduler.deadline(),
+            ]);
+            deadline = earliest([self.plane.deadline(), undone, accepting]);
+            if undone.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
             }
         }
@@ -216,10 +220,14 @@ impl DataLoop {
     }
 
     fn lend_writers(&mut self, now: Moment) {
+        if self.socket_threads.have_time() {
+            let loans = self.clients.lend_writers(now, LONG_WRITE_BYTES, 1);
+            self.lend(loans, DataMail::LentClients);
+        }
         let Some(least_calls) = self.least_calls(now) else { return };
         let loans = self.links.lend(now, Lend::ReadersAndWriters, least_calls);
         self.lend(loans, DataMail::LentLinks);
-        let loans = self.clients.lend_writers(now, least_calls);
+        let loans = self.clients.lend_writers(now, 0, least_calls);
         self.lend(loans, DataMail::LentClients);
     }
 
@@ -338,7 +346,7 @@ impl DataLoop {
         }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             let mut mail = Vec::new();
-            self.reactor.wait(Some(until), &mut mail);
+            self.reactor.wait(self.clients.flush_deadline().or(Some(until)), &mut mail);
             self.note_events();
             mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));

@@ -512,6 +512,8 @@ fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {
         sim.sleep(ms(100)).await;
         drop_follower(sim, &partition, B).await;
         sim.sleep(life - secs(8)).await;
+        // Or C would be chosen.
+        sim.lose_requests(B, |it| matches!(it, shoal_metadata::Request::ReportOwedCompactions(_)));
         sim.start(B);
         sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
         sim.delay_jobs(B, JobKind::Segments, secs(1));
