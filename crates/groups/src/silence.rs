@@ -84,6 +84,19 @@ impl Silences {
     }
 }
 
+/// A moment has no fraction of a microsecond, so an alarm for the end of a finer step would ring before it, for ever.
 fn step_of(session: Duration) -> Duration {
-    (session / STEPS).max(SHORTEST_STEP)
+    Duration::from_millis((session / STEPS).as_millis() as u64).max(SHORTEST_STEP)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_has_passed_when_its_alarm_rings() {
+        for step in (44_990..45_010).map(Duration::from_millis).map(step_of) {
+            assert!(Moment::START + step - Moment::START >= step);
+        }
+    }
 }
