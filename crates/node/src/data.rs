@@ -166,6 +166,7 @@ impl DataPlane {
                 let of_old_logs = replicas.review_leftovers(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {
+                    bytes_transferred: replicas.store().bytes_transferred(),
                     bytes_written_once: replicas.store().bytes_written_once(),
                     cold_reads: replicas.store().cold_reads(),
                     ..self.modes

@@ -133,6 +133,8 @@ pub struct Modes {
     pub socket_jobs: u64,
     /// Of batches that were large enough to stay where the journal put them.
     pub bytes_written_once: u64,
+    /// Of the segments that its logs have adopted from their leaders.
+    pub bytes_transferred: u64,
     /// Reads of records that had left memory.
     pub cold_reads: u64,
 }

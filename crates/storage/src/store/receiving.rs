@@ -32,6 +32,7 @@ pub(super) struct Receiving {
     pub steps: VecDeque<Step>,
     /// Of all the ranges in memory.
     unwritten_bytes: u64,
+    adopted_bytes: u64,
 }
 
 struct Transfer {
@@ -100,6 +101,10 @@ impl Transfer {
 }
 
 impl Store {
+    pub fn bytes_transferred(&self) -> u64 {
+        self.receiving.adopted_bytes
+    }
+
     /// Ranges are about to follow the log's end. [`Store::received_until`] says whether it will take them.
     pub fn begin_receiving(&mut self, now: Moment, id: PartitionId, spare_bytes: u64) {
         self.stop_receiving(id);
@@ -166,6 +171,7 @@ impl Store {
         let Ended { until, learnt, .. } = ended.drain(..count).next_back()?;
         if !segments.is_empty() {
             mark!("storage: a log adopts a transferred segment");
+            self.receiving.adopted_bytes += segments.iter().map(Segment::bytes).sum::<u64>();
             self.record(id, Change::Adopt(Box::new(Transferred { segments, learnt })));
         }
         Some(until)
