@@ -15,6 +15,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## The path of a write
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
+- [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
+- [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.

@@ -10,8 +10,8 @@ controller starts every wait afresh. A stored plan was not built: it would have 
 
 | What | Waits for | Bound |
 |---|---|---|
-| Leadership goes back | 3 s of steady service and an unchanged partition; 30 s after resigning | 16 a broker and 4,000 a step |
-| Copies are rebuilt | `rebuild.after.ms` (5 minutes), or a drain | 8 arrivals a broker, 2,000 in all |
+| Leadership goes back | 3 s of steady service and an unchanged partition; 30 s after resigning | [A twentieth of a broker's](moves-by-bytes.md), and 4,000 a step |
+| Copies are rebuilt | `rebuild.after.ms` (5 minutes), or a drain | 4 GB or 512 arrivals a broker, 2,000 in all |
 | Copies are evened out | A gap of 3 plus 6% | The same |
 | A voter is replaced | 10 s down, or a drain | No rack gets more than its quota |
 

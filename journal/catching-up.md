@@ -1,0 +1,35 @@
+# Old data travels as ranges, straight into segments
+
+**The problem.** A follower that was behind got one round of 1 MB for each round trip and sync, in which a batch counted for 3 KB more. One-record batches were rebuilt at 70 MB a second, at 25 with 2 ms between
+brokers and at 3 with 40 ms, on a disk that takes 1,000. Moves were also held to 64 MB a second.
+
+**The roofline.** 1 GB a second of 270-byte batches is 3.7 million batches a second. A follower's data thread spends about a microsecond on each, and its journal writes each a second time. So no window would do:
+neither that thread nor the journal may see the batches. At 40 ms, 40 MB must be in flight, and Linux allows one connection 4.
+
+## The design
+
+- **The leader reads by offsets.** It guesses a range's offsets from its segment's bytes for each offset, so eight can be read at once. A range that is far larger than guessed is sent in parts.
+- **Ranges have connections of their own,** one for each 2 ms of the round trip, and each has a thread. So live writes never queue behind them, and the data thread neither seals nor copies them.
+- **The follower checks ranges in order, and writes them side by side.** The checking job has a copy of the log's producers, and updates it with the code that an append uses.
+- **A whole, synced segment is adopted by one entry of the journal,** which carries that state. Recovery is still a checkpoint and a prefix of the journal.
+- **The leader counts only what is adopted as sent.** Deletions, purges and promises wait for that as they did, so it does not matter that they overtake ranges. To the protocol an adoption is a long append, and the models did not change.
+- **Anything amiss ends the transfer, and batches go on.** Damage, a tight disk and a broken connection are so left to the code that already handled them.
+
+A copy that begins at a local start needs nothing more: `Restart` gives it the earlier producers, and ranges follow from there.
+
+## What we did not build
+
+| Option | Why not |
+|---|---|
+| Sending segment files as they are | A seal ties each batch to its file and position, and large batches lie in shared files. |
+| Sending the leader's producers | It has forgotten what they were halfway, and a half copy can be forced to lead. |
+| Making segments durable by a checkpoint only | Every later entry of that log would have to wait for it, or a replay would take the missing segment for a gap. |
+| Flushing a log's earlier batches during the replay | On a full disk they could not be written, and would read as damage. So a log that had any waits for one checkpoint, which all such logs share. |
+| The follower asks for ranges | The leader's rules about tombstones go by what it has sent, and its writers are those that suffer. |
+
+## The pace
+
+The window grows until answers come 75 ms later than the quickest. What protects writers is a rate, since a small window on a long line still sends in bursts. It goes by the longest wait in each 100 ms.
+
+Our first guess was that the usual wait is known from before the catching up. But it changes just then: writes wait for three copies again, one of them perhaps far away. The rate fell to its least and stayed there
+for 1.5 s, until the median had moved. Now what was usual is forgotten as soon as the least rate has not helped, and after a minute anyway.
