@@ -85,6 +85,8 @@ pub enum Request {
     ReportMissingTopic(String),
     /// These copies were damaged and are whole again, and it never came to a [`Self::ReportDamage`].
     ReportMended(Vec<PartitionId>),
+    /// The sender could not serve these from their starts until it has compacted them.
+    ReportOwedCompactions(Vec<PartitionId>),
 }
 
 impl Request {
@@ -104,6 +106,7 @@ impl Request {
             | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
+            | Self::ReportOwedCompactions(_)
             | Self::ReportDropped(_) => true,
             _ => false,
         }

@@ -7,6 +7,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender
 use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
+use crate::catch_up::Pace;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
@@ -18,6 +19,7 @@ pub struct Context {
     pub image: Image,
     pub store: Store,
     pub links: Links,
+    pub pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
     pub controller: Option<BrokerId>,
@@ -46,6 +48,8 @@ pub struct Context {
     pub rounds: u64,
     /// The last of those for which the controller has given it.
     pub echoed: u64,
+    /// Those that have yet to be reported.
+    pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
 }
 
