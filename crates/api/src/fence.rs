@@ -119,11 +119,15 @@ impl Fence {
     }
 
     /// Until its client has been present, any decision would fence the request, which takes the controller a trip to say.
-    fn probe_of_opening(&self, request: &Request) -> Option<Probe> {
+    fn probe_of_opening(&mut self, request: &Request) -> Option<Probe> {
         let is_due = request.requires_echo()
             && self.present.index < self.opened.index
             && request.memory() <= LARGEST_PROBED_AHEAD;
         let sends_first_byte = self.previous.index < self.opened.index;
+        if is_due && sends_first_byte {
+            // It does for the answer to a request before this one.
+            self.previous = self.last;
+        }
         is_due.then_some(Probe { shows: self.opened, sends_first_byte, ends_after: self.last.at })
     }
 
