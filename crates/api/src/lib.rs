@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_groups::Coordinator;
-use shoal_metadata::{Access, Admin, Delta, Issued, QuorumStatus, Reply, Warrant};
+use shoal_metadata::{Access, Admin, Delta, QuorumStatus, Reply, Warrant};
 use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
@@ -192,7 +192,7 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = self.gate.leave(connection);
+        let echo = self.gate.leave(connection, replicas);
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
         let mut probe = None;
         if !request.pipelines()
@@ -257,13 +257,19 @@ impl Api {
 
     /// For how long the connection's next request must be held back, before this is asked again. An operator's request
     /// waits for an echo. A write waits for its quota.
-    pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
+    pub fn delay(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        request: &Request,
+        replicas: &mut Replicas,
+    ) -> Duration {
         if request.pipelines() {
             ProduceQuota::delay(now, &mut self.connections, connection, request)
         } else if self.registered && request.awaits_echo() {
             let arrived = self.point(now);
             self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));
-            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some())
+            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some(), replicas)
         } else {
             Duration::ZERO
         }
@@ -284,7 +290,6 @@ impl Api {
         self.propose_decoy_key();
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
-        self.gate.handle_image(replicas.image().index);
         self.metadata.invalidate(delta);
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -323,10 +328,6 @@ impl Api {
         self.connections.addresses_if_changed()
     }
 
-    pub fn handle_echo(&mut self, number: u64, index: u64, issued: Issued, replicas: &Replicas) {
-        self.gate.handle_echo(number, index, issued, replicas.image().index);
-    }
-
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
         self.errands.handle_reply(token, reply);
     }
@@ -349,7 +350,6 @@ impl Api {
             }
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
-        self.gate.poll(outputs);
         outputs.extend(self.missing_topics.unsent.take().map(Output::Ask));
         outputs.extend(self.excused.take().map(Output::Excuse));
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
@@ -405,16 +405,12 @@ impl Api {
                 Notice::Written(waiter, outcome) if Coordinator::owns(waiter) => {
                     coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
-                Notice::Confirmed(waiter, outcome) if Coordinator::owns(waiter) => {
+                Notice::Confirmed(waiter, outcome) => {
                     coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Written(waiter, outcome) => {
                     self.handle_written(now, waiter, outcome, replicas);
                 }
-                Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
-                    self.lookups.handle_confirmed(waiter, outcome)
-                }
-                Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
                     coordinator.handle_elected(replicas.image(), id);

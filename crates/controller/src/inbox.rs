@@ -110,7 +110,7 @@ impl Inbox {
             | Request::DiskFull
             | Request::HandOver
             | Request::Echo(_)
-            | Request::EchoForAdmin(_)
+            | Request::UrgentEcho(_)
             | Request::ReportClock(_)
             | Request::ReportFrames(_)
             | Request::ReportUnreadable { .. }

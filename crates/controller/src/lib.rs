@@ -221,7 +221,7 @@ impl Controller {
                 | Request::ReleaseIps(_)
                 | Request::ReportHook { .. }
                 | Request::Echo(_)
-                | Request::EchoForAdmin(_)
+                | Request::UrgentEcho(_)
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}

@@ -63,8 +63,8 @@ pub enum Request {
         as_of: Duration,
     },
     ReportDeletions(DeletionReport),
-    /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
-    EchoForAdmin(u64),
+    /// Like `Echo`, but a client waits for it.
+    UrgentEcho(u64),
     /// The sender is in sync or arriving for these in these epochs, and has for seconds had no working link to their leaders.
     /// `peers` are all to which it has none, and so would be no better as leaders.
     ReportLostLeaders {

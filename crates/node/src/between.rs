@@ -16,13 +16,8 @@ pub enum ToData {
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
-    /// Answers [`Request::Echo`].
+    /// Answers [`Request::Echo`] and [`Request::UrgentEcho`].
     Echo {
-        number: u64,
-        index: u64,
-    },
-    /// Answers [`Request::EchoForAdmin`].
-    EchoForAdmin {
         number: u64,
         index: u64,
         issued: Issued,

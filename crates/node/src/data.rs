@@ -144,9 +144,8 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
-            DataInput::Control(ToData::Echo { number, index }) => replicas.handle_echo(now, number, index),
-            DataInput::Control(ToData::EchoForAdmin { number, index, issued }) => {
-                api.handle_echo(number, index, issued, replicas)
+            DataInput::Control(ToData::Echo { number, index, issued }) => {
+                replicas.handle_echo(now, number, index, issued)
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
@@ -256,7 +255,7 @@ impl DataPlane {
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
-        self.api.delay(now, connection, request)
+        self.api.delay(now, connection, request, &mut self.replicas)
     }
 
     /// See [`api::Api::recompression`].

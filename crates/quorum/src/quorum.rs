@@ -292,10 +292,10 @@ impl Quorum {
         Read(self.member().map_or(u64::MAX, |member| member.consensus.next_round()))
     }
 
-    /// Somebody waits for the reads that have begun, so the heartbeats that end them go out early.
-    pub fn hurry_reads(&mut self) {
+    /// Somebody waits for the reads that have begun, so the heartbeats that end them go out by this moment.
+    pub fn hurry_reads(&mut self, due: Moment) {
         if let Some(member) = self.input() {
-            member.consensus.hurry_next_round();
+            member.consensus.hurry_next_round(due);
         }
     }
 

@@ -7,6 +7,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender
 use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
+use crate::barrier::Barrier;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
@@ -44,8 +45,7 @@ pub struct Context {
     pub attempts: u32,
     /// Numbers the moments at which we came to need word that our metadata is not out of date.
     pub rounds: u64,
-    /// The last of those for which the controller has given it.
-    pub echoed: u64,
+    pub barrier: Barrier,
     pub expiries: Expiries,
 }
 

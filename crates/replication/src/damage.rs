@@ -78,7 +78,10 @@ impl Report {
                 }
                 false
             }
-            Self::AwaitsEcho(round) if cx.echoed < *round => false,
+            Self::AwaitsEcho(round) if !cx.barrier.is_echoed(*round) => {
+                cx.barrier.want_echo(*round);
+                false
+            }
             Self::Unsent | Self::AwaitsEcho(_) => {
                 let mut asked = Asked::default();
                 asked.again(cx);
@@ -175,7 +178,6 @@ impl Replicas {
             } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {
                 damage.was_reported = true;
                 asks.damage.extend(damage.report.is_due(cx).then_some(id));
-                asks.needs_echo |= matches!(damage.report, Report::AwaitsEcho(_));
             }
         }
         self.ask_for_patches();

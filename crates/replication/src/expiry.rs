@@ -1,15 +1,18 @@
 //! Nothing is deleted or compacted by a setting that is no longer in force.
 //!
 //! The store finds what has expired by the settings in our image, which may be old. A finding therefore waits for an
-//! [echo](crate::echo), and is dropped if the settings or the leader change meanwhile. So whatever goes had expired, at
+//! [echo](crate::barrier), and is dropped if the settings or the leader change meanwhile. So whatever goes had expired, at
 //! some moment, by the settings that the cluster had at that moment. Without a controller nothing goes.
 
 use std::collections::BTreeMap;
 
 use shoal_base::{ClusterTime, Now, PartitionId, mark};
+use shoal_metadata::Request;
 use shoal_storage::Expiry;
 
 use crate::Replicas;
+use crate::notice::Output;
+use crate::patience::ASK_AGAIN_AT_LEISURE;
 use crate::role::Role;
 
 /// Each waits for the echo of the number that comes with it.
@@ -49,12 +52,23 @@ impl Replicas {
         self.cx.expiries.found.entry(id).or_insert((round, expiry));
     }
 
+    /// No client waits, so the answer comes with the controller's ordinary heartbeat.
+    pub(crate) fn ask_about_expiries(&mut self, outputs: &mut Vec<Output>) {
+        if self.cx.expiries.await_echo() && self.echo_asked.again_after(&self.cx, ASK_AGAIN_AT_LEISURE) {
+            outputs.push(Output::Ask(Request::Echo(self.cx.rounds)));
+        }
+    }
+
     pub(crate) fn carry_out_expiries(&mut self) {
-        let (echoed, cx) = (self.cx.echoed, &mut self.cx);
-        if let Some((_, time)) = cx.expiries.time_in_question.take_if(|(round, _)| *round <= echoed) {
+        self.echo_asked = Default::default();
+        let cx = &mut self.cx;
+        if let Some((_, time)) =
+            cx.expiries.time_in_question.take_if(|(round, _)| cx.barrier.is_echoed(*round))
+        {
             cx.expiries.confirmed_time = Some(time);
         }
-        let confirmed = Vec::from_iter(cx.expiries.found.extract_if(.., |_, (round, _)| *round <= echoed));
+        let confirmed =
+            Vec::from_iter(cx.expiries.found.extract_if(.., |_, (round, _)| cx.barrier.is_echoed(*round)));
         for (id, (_, Expiry { cutoffs, uncommitted_before, compact_before })) in confirmed {
             if let Some(Role::Leader(leader)) = self.roles.get_mut(&id) {
                 cutoffs.into_iter().for_each(|cutoffs| leader.handle_expired(cx, cutoffs));

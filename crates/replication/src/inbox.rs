@@ -76,11 +76,11 @@ impl Replicas {
             cx.links.explain(link, peer, incarnation, &cx.image);
             return None;
         }
+        cx.barrier.handle_new_link(cx.now.at, peer);
         for role in self.roles.values_mut() {
             match role {
                 Role::Leader(leader) => {
                     leader.end_session(peer);
-                    leader.check_with(cx, peer);
                 }
                 Role::Follower(follower) if follower.leader == peer => follower.open_session(cx),
                 _ => {}
@@ -123,17 +123,8 @@ impl Replicas {
                     }
                 }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
-                Message::Check { partition, epoch, round } => {
-                    if !self.refuse_if_ended(from, partition, epoch) {
-                        self.cx.links.send(from, &Message::Checked { partition, epoch, round });
-                    }
-                }
-                Message::Checked { partition, epoch, round } => match self.roles.get_mut(&partition) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => {
-                        leader.handle_checked(cx, from, round)
-                    }
-                    _ => {}
-                },
+                Message::AnyNews { round, index } => self.answer_question(from, round, index),
+                Message::News(news) => self.handle_news(from, news),
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
                     Some(role) if matches!(&*role, Role::Leader(ours) if ours.epoch < epoch) => {
                         role.supersede(cx, epoch, leader);

@@ -11,12 +11,12 @@
 //!
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
+mod barrier;
 mod catch_up;
 mod comparison;
 mod context;
 mod damage;
 mod deleted_topics;
-mod echo;
 mod expiry;
 mod fingerprints;
 mod follower;
@@ -42,8 +42,8 @@ mod sounding;
 mod usage;
 mod verification;
 
+pub use barrier::{Arrival, Passage};
 pub use inquiry::Inquiry;
-pub use leader::{Arrival, Lease};
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use read::{Isolation, Offsets, Read};

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
 use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
+use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,19 +24,13 @@ pub enum Message {
     },
     ToFollower(Session, FromLeader),
     ToLeader(Session, FromFollower),
-    /// Do you know of an epoch after this one?
-    Check {
-        partition: PartitionId,
-        epoch: LeaderEpoch,
+    /// Has any of your partitions changed since this index of the metadata? See [`crate::barrier`].
+    AnyNews {
         round: u64,
+        index: u64,
     },
-    /// No.
-    Checked {
-        partition: PartitionId,
-        epoch: LeaderEpoch,
-        round: u64,
-    },
-    /// Yes: the answer to anything said in an epoch that has ended.
+    News(News),
+    /// The answer to anything said in an epoch that has ended.
     Superseded {
         partition: PartitionId,
         epoch: LeaderEpoch,
@@ -55,6 +50,16 @@ pub enum Message {
         partition: PartitionId,
         index: u64,
     },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    pub round: u64,
+    /// Any partition may have changed up to this index.
+    pub least_index: u64,
+    pub changes: Vec<Change>,
+    /// The brokers that I have asked the controller to admit to some in-sync set.
+    pub proposed: Vec<BrokerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,12 +7,12 @@ use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, e
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
+use crate::barrier::Barrier;
 use crate::catch_up::Throttle;
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
-use crate::echo::Echoes;
 use crate::expiry::Expiries;
 use crate::inquiry::{Inquiries, Leftover};
 use crate::link::{LinkId, Links};
@@ -37,7 +37,7 @@ pub struct Replicas {
     pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    pub(crate) echoes: Echoes,
+    pub(crate) echo_asked: Asked,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
     /// Neither a controller nor any peer has been heard for seconds.
@@ -81,7 +81,7 @@ impl Replicas {
             parked: Vec::new(),
             attempts: 0,
             rounds: 0,
-            echoed: 0,
+            barrier: Barrier::default(),
             expiries: Expiries::default(),
         };
         Self {
@@ -94,7 +94,7 @@ impl Replicas {
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
             expected_leftovers: BTreeSet::new(),
-            echoes: Echoes::default(),
+            echo_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),
             cut_off: false,
@@ -116,6 +116,7 @@ impl Replicas {
     pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
+            self.cx.barrier.handle_new_controller(now.at);
         }
     }
 
@@ -152,6 +153,7 @@ impl Replicas {
         self.set_time(now);
         self.read_storage_notices();
         self.release_synced();
+        self.review_barrier();
         let health = self.cx.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
@@ -189,6 +191,7 @@ impl Replicas {
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
+        self.send_questions(outputs);
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
@@ -198,7 +201,13 @@ impl Replicas {
 
     pub fn deadline(&self) -> Option<Moment> {
         let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
-        earliest([unread_notices, self.review_at, self.comparison.deadline(), self.cx.store.deadline()])
+        earliest([
+            unread_notices,
+            self.review_at,
+            self.cx.barrier.deadline(),
+            self.comparison.deadline(),
+            self.cx.store.deadline(),
+        ])
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {

@@ -16,7 +16,6 @@ pub struct Asks {
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
     pub renewals: Vec<(PartitionId, LeaderEpoch)>,
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
-    pub needs_echo: bool,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
     pub mended: Vec<PartitionId>,
@@ -100,7 +99,8 @@ impl Replicas {
         self.review_replacements();
         self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
-        self.ask_for_echo(asks.needs_echo, outputs);
+        self.ask_about_expiries(outputs);
+        self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
         outputs.extend(asks.into_requests().map(Output::Ask));
     }
 

@@ -105,6 +105,7 @@ impl Replicas {
             }
         }
         self.cx.image = image.clone();
+        self.note_changes(delta);
         self.cx.store.set_version(image.version);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());

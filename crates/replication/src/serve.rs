@@ -6,7 +6,7 @@ use shoal_storage::Log;
 
 use crate::Replicas;
 use crate::context::Context;
-use crate::leader::{Arrival, Leader, Lease};
+use crate::leader::Leader;
 use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
 
@@ -81,13 +81,6 @@ impl Replicas {
         Ok((leader, cx))
     }
 
-    /// Asks the in-sync set whether we still lead. On `Ok`, exactly one [`Notice::Confirmed`] follows.
-    pub fn confirm(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
-        let (leader, cx) = self.leader(now, id)?;
-        leader.confirm(cx, waiter);
-        Ok(())
-    }
-
     pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {
         match self.roles.get(&id) {
             Some(Role::Leader(leader)) if !self.cut_off => {
@@ -97,17 +90,6 @@ impl Replicas {
             }
             _ => Err(why_not_leading(&self.cx.image, id)),
         }
-    }
-
-    /// To be called when a read arrives.
-    pub fn note_arrival(&mut self) -> Arrival {
-        Arrival(self.cx.next_round())
-    }
-
-    /// Whether no later epoch had begun when a read arrived, so that it may be given records, or the log's start.
-    /// Unlike [`Self::confirm`], it does not fail because writes do.
-    pub fn lease(&mut self, now: Now, id: PartitionId, arrival: Arrival) -> Lease {
-        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.lease(cx, arrival))
     }
 
     /// Until then an earlier leader may still serve what we have deleted, and no client is to be told that it is gone.

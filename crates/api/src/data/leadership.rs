@@ -3,9 +3,9 @@
 
 use std::cmp::Ordering;
 
-use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
 use shoal_metadata::Broker;
-use shoal_replication::{Leading, Replicas};
+use shoal_replication::{Arrival, Leading, Passage, Replicas};
 use shoal_wire::{ErrorCode, Writer};
 
 use crate::cluster::write_broker;
@@ -21,6 +21,21 @@ pub(super) fn leading_in(replicas: &Replicas, id: PartitionId, epoch: i32) -> Re
         Some(Ordering::Less) if epoch >= 0 && replicas.log(id).is_some() => Err(ErrorCode::FencedLeaderEpoch),
         Some(Ordering::Greater) => Err(ErrorCode::UnknownLeaderEpoch),
         _ => leading.map_err(code_of),
+    }
+}
+
+/// `None` once the read has passed, and otherwise until when it may wait.
+pub(super) fn pass_barrier(
+    now: Now,
+    replicas: &mut Replicas,
+    id: PartitionId,
+    arrival: Arrival,
+) -> Result<Option<Moment>, ErrorCode> {
+    match replicas.pass_barrier(now, id, arrival) {
+        Passage::Passed => Ok(None),
+        Passage::Pending { until } => Ok(Some(until)),
+        // This is the error that makes a client look for the leader again.
+        Passage::Failed => Err(ErrorCode::NotLeaderOrFollower),
     }
 }
 

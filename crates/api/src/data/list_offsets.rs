@@ -1,7 +1,6 @@
 //! ListOffsets: a partition's first offset, its last, or the one at a time.
 //!
-//! A deposed leader would give an end that the partition has left behind, so answers wait for the leadership to be
-//! confirmed, or for its lease in the case of the first offset. That is asked for all of a request's partitions at once.
+//! A deposed leader would give an end that the partition has left behind, so answers wait at the read barrier.
 //!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
 //! first that must wait, while the disk works for the next few too. It also parks when searching has
@@ -15,16 +14,13 @@ use std::time::Duration;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::Records;
-use shoal_replication::{
-    Arrival, Isolation, Leading, Lease, Offsets, Pick, Read, Reader, Refusal, Replicas, Waiter,
-};
+use shoal_replication::{Arrival, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
-use slab::Slab;
 
 use super::isolation_of;
-use super::leadership::leading_in;
+use super::leadership::{leading_in, pass_barrier};
 use crate::admin::repeated;
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
@@ -40,8 +36,6 @@ const EARLIEST_LOCAL: i64 = -4;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// If the disks are well. That happens whenever something expires, and is no reason for an error.
 const START_SETTLES_WITHIN: Duration = Duration::from_millis(500);
-/// Tells our waiters from those of fetches.
-const WAITER_MARK: u64 = 1 << 61;
 const SCAN_BYTES: usize = 1 << 20;
 const READS_AHEAD: usize = 8;
 /// The bytes that all searches together go through in one poll. The last may go beyond it by one batch.
@@ -116,8 +110,6 @@ type Respond = fn(Responder, &[Question], &[Result<Found, ErrorCode>], &mut Conn
 pub(crate) struct Lookups {
     parked: BTreeMap<ConnectionId, (PartitionId, Lookup)>,
     watchers: BTreeSet<(PartitionId, ConnectionId)>,
-    /// By waiter: the request, and which of its questions.
-    confirmations: Slab<(ConnectionId, usize)>,
     woken: VecDeque<ConnectionId>,
     /// What searches have gone through in this poll, or between two polls.
     searched_bytes: usize,
@@ -131,30 +123,16 @@ impl Lookups {
     pub(super) fn begin(
         &mut self,
         call: Call<'_>,
-        mut questions: Vec<Question>,
+        questions: Vec<Question>,
         respond: Respond,
         connections: &mut Connections,
     ) {
         let Call { now, replicas, to } = call;
-        let (mut doubted, arrival) = (BTreeSet::new(), replicas.note_arrival());
-        for (at, question) in questions.iter_mut().enumerate() {
-            let Ok(id) = question.id else { continue };
-            match question.wanted {
-                Wanted::Start { .. } => _ = replicas.lease(now, id, arrival),
-                // All renewals begin now, or each would wait for the one before.
-                Wanted::EndOfEpoch(asked) => {
-                    if replicas.leading(id).is_ok_and(|it| !knows_end_of(&it, asked)) {
-                        replicas.lease(now, id, arrival);
-                    }
-                }
-                // Each costs a message to every follower.
-                _ if replicas.leading(id).is_ok() && !doubted.insert(id) => {
-                    question.id = Err(ErrorCode::InvalidRequest)
-                }
-                _ => match self.confirm(now, replicas, id, question.epoch, (to.connection, at)) {
-                    Ok(waiter) => question.unconfirmed = Some(waiter),
-                    Err(error) => question.id = Err(error),
-                },
+        let arrival = replicas.note_arrival();
+        // All peers are asked now, or each would wait for the one before.
+        for id in questions.iter().filter_map(|question| question.id.ok()) {
+            if replicas.leading(id).is_ok() {
+                replicas.pass_barrier(now, id, arrival);
             }
         }
         let (answers, arrived, alarm) = (Vec::new(), now.at, now.at);
@@ -165,34 +143,6 @@ impl Lookups {
     pub fn wake(&mut self, id: PartitionId) {
         let watchers = self.watchers.range((id, ConnectionId(0))..=(id, ConnectionId(u64::MAX)));
         self.woken.extend(watchers.map(|&(_, connection)| connection));
-    }
-
-    fn confirm(
-        &mut self,
-        now: Now,
-        replicas: &mut Replicas,
-        id: PartitionId,
-        epoch: i32,
-        asker: (ConnectionId, usize),
-    ) -> Result<Waiter, ErrorCode> {
-        leading_in(replicas, id, epoch)?;
-        let waiter = Waiter(WAITER_MARK | self.confirmations.vacant_key() as u64);
-        replicas.confirm(now, id, waiter).map_err(code_of)?;
-        self.confirmations.insert(asker);
-        Ok(waiter)
-    }
-
-    pub fn awaits(waiter: Waiter) -> bool {
-        waiter.0 & WAITER_MARK != 0
-    }
-
-    pub fn handle_confirmed(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) {
-        let (connection, at) = self.confirmations.remove((waiter.0 & !WAITER_MARK) as usize);
-        let question = self.parked.get_mut(&connection).and_then(|(_, lookup)| lookup.questions.get_mut(at));
-        if let Some(question) = question.filter(|question| question.unconfirmed == Some(waiter)) {
-            (question.unconfirmed, question.id) = (None, outcome.map_err(code_of).and(question.id));
-            self.woken.push_back(connection);
-        }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -240,16 +190,19 @@ impl Lookups {
         let reader = Reader::Client(lookup.to.connection.0);
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
             lookup.alarm = lookup.arrived + PATIENCE;
-            let answer = match question.wanted {
-                Wanted::Start { is_local } => {
-                    question.start(is_local, now, replicas, lookup.arrived, lookup.arrival, &mut lookup.alarm)
+            let answer = match (question.awaits_barrier(now, replicas, lookup.arrival), question.wanted) {
+                (Err(error), _) => Err(error),
+                (Ok(Some(until)), _) => {
+                    lookup.alarm = until;
+                    Ok(None)
                 }
-                Wanted::Time(time, isolation) => {
+                (_, Wanted::Start { is_local }) => {
+                    question.start(is_local, now, replicas, lookup.arrived, &mut lookup.alarm)
+                }
+                (_, Wanted::Time(time, isolation)) => {
                     question.at_time(time, isolation, reader, replicas, &mut self.searched_bytes)
                 }
-                Wanted::EndOfEpoch(asked) => {
-                    question.end_of_epoch(asked, now, replicas, lookup.arrival, &mut lookup.alarm)
-                }
+                (_, Wanted::EndOfEpoch(asked)) => question.end_of_epoch(asked, replicas),
             };
             match (answer.transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
@@ -320,7 +273,6 @@ pub(super) struct Question {
     id: Result<PartitionId, ErrorCode>,
     epoch: i32,
     wanted: Wanted,
-    unconfirmed: Option<Waiter>,
     search: Option<Search>,
 }
 
@@ -341,7 +293,7 @@ impl Question {
         epoch: i32,
         wanted: Wanted,
     ) -> Self {
-        Self { topic, index, id, epoch, wanted, unconfirmed: None, search: None }
+        Self { topic, index, id, epoch, wanted, search: None }
     }
 
     fn first_read(&self, reader: Reader) -> Option<Read> {
@@ -349,14 +301,28 @@ impl Question {
         Some(Read { reader, id: self.id.ok()?, from: 0, isolation, pick: Pick::AsLateAs(time) })
     }
 
-    /// `None` until we hold the lease and the start is settled. It then sets the alarm.
+    fn awaits_barrier(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        arrival: Arrival,
+    ) -> Result<Option<Moment>, ErrorCode> {
+        let leading = leading_in(replicas, self.id?, self.epoch)?;
+        match self.wanted {
+            Wanted::EndOfEpoch(asked) if knows_end_of(&leading, asked) => Ok(None),
+            // Until then the last leader may have acknowledged more than our high watermark shows.
+            Wanted::Time(..) if !leading.is_settled() => Err(ErrorCode::OffsetNotAvailable),
+            _ => pass_barrier(now, replicas, self.id?, arrival),
+        }
+    }
+
+    /// `None` until the start is settled. It then sets the alarm.
     fn start(
         &self,
         is_local: bool,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &Replicas,
         arrived: Moment,
-        arrival: Arrival,
         alarm: &mut Moment,
     ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
@@ -364,38 +330,17 @@ impl Question {
         let Offsets { start, local_start, .. } = Offsets::of(log);
         let offset = if is_local { local_start } else { start };
         let epoch = log.epoch_at(offset).unwrap_or(epoch).0;
-        *alarm = match (replicas.lease(now, id, arrival), replicas.settled_start(now, id)) {
-            (Lease::Held, Some(_)) => return Ok(Some(Found { offset, time: -1, epoch })),
-            (Lease::Held, None) => [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN]
-                .into_iter()
-                .filter(|&until| now.at < until)
-                .min()
-                .ok_or(ErrorCode::OffsetNotAvailable)?,
-            (Lease::Renewing { until }, _) => until,
-            (Lease::Lost, _) => return Err(ErrorCode::NotLeaderOrFollower),
-        };
+        if replicas.settled_start(now, id).is_some() {
+            return Ok(Some(Found { offset, time: -1, epoch }));
+        }
+        let limits = [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN];
+        *alarm =
+            limits.into_iter().filter(|&until| now.at < until).min().ok_or(ErrorCode::OffsetNotAvailable)?;
         Ok(None)
     }
 
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
-    fn end_of_epoch(
-        &self,
-        asked: i32,
-        now: Now,
-        replicas: &mut Replicas,
-        arrival: Arrival,
-        alarm: &mut Moment,
-    ) -> Result<Option<Found>, ErrorCode> {
-        if !knows_end_of(&leading_in(replicas, self.id?, self.epoch)?, asked) {
-            match replicas.lease(now, self.id?, arrival) {
-                Lease::Held => {}
-                Lease::Renewing { until } => {
-                    *alarm = until;
-                    return Ok(None);
-                }
-                Lease::Lost => return Err(ErrorCode::NotLeaderOrFollower),
-            }
-        }
+    fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
         let (epoch, offset) = match asked {
             // A successor may lack what is not committed, and no consumer has read that.
@@ -412,7 +357,7 @@ impl Question {
         Ok(Some(Found { offset, time: -1, epoch }))
     }
 
-    /// `None` until our leadership is confirmed, the partition is readable again, or searching may go on.
+    /// `None` until the partition is readable again, or searching may go on.
     fn at_time(
         &mut self,
         asked: i64,
@@ -426,9 +371,6 @@ impl Question {
         let (start, end, committed) =
             (leading.log.start(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
         let time = match asked {
-            // Until then the last leader may have acknowledged more than our high watermark shows.
-            _ if !leading.is_settled() => return Err(ErrorCode::OffsetNotAvailable),
-            _ if self.unconfirmed.is_some() => return Ok(None),
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
             MAX_TIMESTAMP => leading.log.max_timestamp().unwrap_or(0),
             time @ 0.. => time,

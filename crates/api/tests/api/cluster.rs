@@ -207,10 +207,6 @@ impl Cluster {
                 Output::Welcome(..) | Output::Mute(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin, .. } => self.asked.push_back((token, admin)),
-                Output::Ask(shoal_metadata::Request::EchoForAdmin(number)) if !self.silent => {
-                    let Broker { api, replicas, .. } = &mut self.brokers[me];
-                    api.handle_echo(number, self.image.index, Issued::default(), replicas);
-                }
                 Output::Ask(_) | Output::Excuse(_) => {}
             }
         }
@@ -240,8 +236,10 @@ impl Cluster {
                 let Broker { replicas, disk, .. } = &mut self.brokers[me];
                 replicas.handle_disk(self.now, job.run(disk));
             }
-            replication::Output::Ask(shoal_metadata::Request::Echo(number)) if !self.silent => {
-                self.brokers[me].replicas.handle_echo(self.now, number, self.image.index);
+            replication::Output::Ask(
+                shoal_metadata::Request::Echo(number) | shoal_metadata::Request::UrgentEcho(number),
+            ) if !self.silent => {
+                self.brokers[me].replicas.handle_echo(self.now, number, self.image.index, Issued::default());
             }
             replication::Output::Ask(_)
             | replication::Output::Suspect(_)
@@ -272,7 +270,8 @@ impl Cluster {
 
     pub fn submit(&mut self, client: Client, request: Request) {
         let delay = |cluster: &mut Self| {
-            cluster.brokers[client.broker].api.delay(cluster.now.at, client.id, &request)
+            let Broker { api, replicas, .. } = &mut cluster.brokers[client.broker];
+            api.delay(cluster.now.at, client.id, &request, replicas)
         };
         while request.awaits_echo() && !delay(self).is_zero() {
             self.settle();

@@ -2,18 +2,22 @@
 //!
 //! An answer is a read and no entry, since brokers ask whenever something has expired, and every entry costs every
 //! broker something. It waits for the voters to answer the next of the heartbeats that go out anyway,
-//! and only for an operator do they go out early.
+//! and only for a client do they go out early.
 
 use std::collections::VecDeque;
 use std::iter;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::Sender;
+use shoal_base::{Moment, Sender};
 use shoal_metadata::Issued;
 use shoal_quorum::{Quorum, Read};
 
 /// Beyond this questions are dropped, and their senders repeat them.
 const MOST_WAITING: usize = 10_000;
+/// Each urgent question puts the next early heartbeat off by this much. So however many brokers ask, the controller answers
+/// about 10,000 a second.
+const FOR_EACH_URGENT: Duration = Duration::from_micros(100);
 
 /// The metadata had no entry after `index` at some moment after `to` chose `number`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -21,36 +25,43 @@ pub struct Echo {
     pub to: Sender,
     pub number: u64,
     pub index: u64,
-    /// Present if it was asked for an admin request.
-    pub issued: Option<Issued>,
+    pub issued: Issued,
 }
 
 struct Question {
     from: Sender,
     via: Sender,
     number: u64,
-    is_for_admin: bool,
     read: Read,
 }
 
 #[derive(Default)]
-pub struct Echoes(VecDeque<Question>);
+pub struct Echoes {
+    waiting: VecDeque<Question>,
+    /// When the urgent questions so far will have been paid for.
+    paid_at: Moment,
+}
 
 impl Echoes {
     /// The answer goes back the way that the question came, which may be a detour.
-    pub fn hear(&mut self, quorum: &Quorum, from: Sender, via: Sender, number: u64, is_for_admin: bool) {
-        if self.0.len() < MOST_WAITING {
-            self.0.push_back(Question { from, via, number, is_for_admin, read: quorum.begin_read() });
+    pub fn hear(&mut self, quorum: &Quorum, from: Sender, via: Sender, number: u64) {
+        if self.waiting.len() < MOST_WAITING {
+            self.waiting.push_back(Question { from, via, number, read: quorum.begin_read() });
         }
+    }
+
+    /// For an urgent question: when its heartbeat is due.
+    pub fn pace(&mut self, now: Moment) -> Moment {
+        let due = self.paid_at.max(now);
+        self.paid_at = due + FOR_EACH_URGENT;
+        due
     }
 
     /// Each comes with whom to give it to.
     pub fn take_due(&mut self, quorum: &Quorum, issued: Issued) -> Vec<(Sender, Echo)> {
         let index = quorum.image().index;
-        let due = iter::from_fn(|| self.0.pop_front_if(|oldest| quorum.has_read(oldest.read)));
-        due.map(|Question { from, via, number, is_for_admin, .. }| {
-            (via, Echo { to: from, number, index, issued: is_for_admin.then_some(issued) })
-        })
-        .collect()
+        let due = iter::from_fn(|| self.waiting.pop_front_if(|oldest| quorum.has_read(oldest.read)));
+        due.map(|Question { from, via, number, .. }| (via, Echo { to: from, number, index, issued }))
+            .collect()
     }
 }

@@ -176,10 +176,7 @@ impl ControlPlane {
                 self.stirred = true;
             }
             Letter::Echo(Echo { to, number, index, issued }) if to == self.me => {
-                self.outputs.push(ControlOutput::Data(match issued {
-                    Some(issued) => ToData::EchoForAdmin { number, index, issued },
-                    None => ToData::Echo { number, index },
-                }));
+                self.outputs.push(ControlOutput::Data(ToData::Echo { number, index, issued }));
             }
             Letter::Echo(echo) if echo.to.address != self.me.address => self.post(echo.to.address, &letter),
             Letter::Echo(_) => {}
@@ -188,12 +185,12 @@ impl ControlPlane {
 
     fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
         if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
-            return office.echoes.hear(&self.quorum, from, via, *number, false);
+            return office.echoes.hear(&self.quorum, from, via, *number);
         }
-        if let (Request::EchoForAdmin(number), Some(office)) = (&request, &mut self.office) {
-            office.echoes.hear(&self.quorum, from, via, *number, true);
+        if let (Request::UrgentEcho(number), Some(office)) = (&request, &mut self.office) {
+            office.echoes.hear(&self.quorum, from, via, *number);
             self.stirred = true;
-            return self.quorum.hurry_reads();
+            return self.quorum.hurry_reads(office.echoes.pace(now.at));
         }
         if self.office.is_some() && !self.may_take_id(now, from, &request) {
             return;

@@ -22,7 +22,7 @@ const ABANDONED: Duration = Duration::from_millis(2300);
 const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
 const HANDOVER_RETRY: Duration = Duration::from_millis(500);
 /// However many reads are in a hurry, heartbeats are this far apart.
-const HURRIED_HEARTBEAT: Duration = Duration::from_millis(5);
+const HURRIED_HEARTBEAT: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Leadership {
@@ -106,10 +106,10 @@ impl Consensus {
         self.leadership.as_ref().map_or(0, |leadership| leadership.round) + 1
     }
 
-    pub fn hurry_next_round(&mut self) {
+    pub fn hurry_next_round(&mut self, due: Moment) {
         if let Some(leadership) = &mut self.leadership {
             leadership.next_heartbeat =
-                leadership.next_heartbeat.min(leadership.last_heartbeat + HURRIED_HEARTBEAT);
+                leadership.next_heartbeat.min(due.max(leadership.last_heartbeat + HURRIED_HEARTBEAT));
         }
     }
 

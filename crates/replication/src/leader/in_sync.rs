@@ -36,9 +36,7 @@ impl Leader {
             self.rethink(cx, &lags);
             self.let_damage_go(cx);
         }
-        self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
-        asks.needs_echo |= self.needs_echo(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -69,8 +67,6 @@ impl Leader {
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || !self.doubted.is_empty()
-            || self.confirmations.oldest_wait(cx).is_some()
-            || self.renewals.asked.is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         if !self.watched && self.proposal.is_some() {
@@ -130,7 +126,6 @@ impl Leader {
         }
         self.advance(cx);
         self.tell_high_watermark(cx);
-        self.finish_confirmations(cx);
 
         let judged =
             || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
@@ -249,8 +244,6 @@ impl Leader {
             let is_too_small = self.isr_size() < self.min_isr;
             let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
-        } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {
-            self.fail_confirmations(cx);
         }
     }
 }

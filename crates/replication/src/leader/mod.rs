@@ -5,13 +5,11 @@
 //! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
 //! if it is ever told to drop them.
 
-mod confirm;
 mod deletion;
 mod drought;
 mod feeding;
 mod generations;
 mod in_sync;
-mod lease;
 mod matching;
 mod overhang;
 mod progress;
@@ -27,11 +25,8 @@ use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, T
 use shoal_storage::{Cutoffs, History, SequenceCheck};
 use smallvec::SmallVec;
 
-use self::confirm::{Confirmations, Purpose};
 use self::drought::Drought;
 pub use self::feeding::{BATCH_OVERHEAD, Fed};
-use self::lease::Renewals;
-pub use self::lease::{Arrival, Lease};
 use self::progress::{Durability, Feed, Progress};
 use self::retries::Doubted;
 use self::settled_start::SettledStart;
@@ -62,8 +57,8 @@ pub struct Leader {
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     doubted: Vec<Doubted>,
-    confirmations: Confirmations,
-    renewals: Renewals,
+    /// No later epoch had begun by this round, since a write that was taken then has been committed.
+    pub confirmed_round: u64,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<Box<InSyncProposal>>,
     asked: Asked,
@@ -120,8 +115,7 @@ impl Leader {
             acknowledged: 0,
             waiting: VecDeque::new(),
             doubted: Vec::new(),
-            confirmations: Confirmations::default(),
-            renewals: Renewals::default(),
+            confirmed_round: 0,
             proposal: None,
             asked: Asked::default(),
             expired: Cutoffs::default(),
@@ -177,7 +171,6 @@ impl Leader {
         }
         self.advance(cx);
         self.tell_high_watermark(cx);
-        self.finish_confirmations(cx);
         self.watch(cx);
     }
 
@@ -229,11 +222,9 @@ impl Leader {
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
             SequenceCheck::OutOfOrder => {
-                self.begin_confirmation(cx, waiter, Purpose::Refuse(Refusal::OutOfOrderSequence))
+                cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
             }
-            SequenceCheck::Unknowable => {
-                self.begin_confirmation(cx, waiter, Purpose::Refuse(Refusal::EvictedProducer))
-            }
+            SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }
         Ok(())
@@ -295,7 +286,7 @@ impl Leader {
             self.commit(cx, held);
             let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
             if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
-                self.extend_lease(round);
+                self.confirmed_round = self.confirmed_round.max(round);
             }
         }
         let known = self.held_by_all(|copy| copy.high_watermark.synced);
@@ -342,7 +333,7 @@ impl Leader {
 
     pub fn fail_waiting(&mut self, cx: &mut Context, refusal: Refusal) {
         self.fail_writes(cx, refusal);
-        self.fail_confirmations(cx);
+        cx.fail_confirmations(self.id);
     }
 
     fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {

@@ -110,8 +110,6 @@ pub struct Progress {
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
-    /// The last round in which it knew of no later epoch.
-    pub checked: u64,
 }
 
 impl Progress {
@@ -132,7 +130,6 @@ impl Progress {
             deletions: None,
             durability: Durability::default(),
             stranded_at: None,
-            checked: 0,
         }
     }
 

@@ -18,6 +18,9 @@ use crate::review::Asks;
 /// For a follower that is in service. After the loss of a rack, a record for every partition would be too many.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// The time that an earlier leader has to send what it has gathered for reads that arrived while it led.
+const OUTLIVED_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct SettledStart {
     offset: Offset,
@@ -30,6 +33,12 @@ pub(super) struct SettledStart {
 }
 
 impl Leader {
+    /// Until then an earlier leader may still serve what we have deleted.
+    pub fn predecessors_serve_until(&self, cx: &Context) -> Moment {
+        let is_first = self.epoch == cx.image.first_epochs.of(self.id.topic);
+        if is_first { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    }
+
     pub fn is_start_settled(&self, cx: &Context) -> bool {
         let start = cx.log(self.id).start();
         let floors = || cx.image.topic(self.id.topic).map_or(&[][..], |topic| topic.floors_of(self.id.index));

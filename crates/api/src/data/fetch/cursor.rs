@@ -5,13 +5,13 @@ use std::task::Poll;
 
 use shoal_base::{Batches, Moment, Now, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::{Arrival, Isolation, Lease, Offsets, Pick, Read, Reader, Refusal, Replicas, Waiter};
+use shoal_replication::{Arrival, Isolation, Offsets, Pick, Read, Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
 use super::budget::Budget;
 use super::{Place, Watch};
-use crate::data::leadership::leading_in;
+use crate::data::leadership::{leading_in, pass_barrier};
 use crate::failure::code_of;
 use crate::security::Rights;
 use crate::topics::{self, TopicKey};
@@ -25,7 +25,6 @@ pub(super) struct Cursor {
     offset: Offset,
     epoch: i32,
     max_bytes: usize,
-    doubt: Doubt,
     /// As of the last response.
     pub told: Bounds,
     /// Whether it is in its session's list of marked cursors.
@@ -34,15 +33,6 @@ pub(super) struct Cursor {
     pub part: Option<usize>,
     /// The disk has been asked for its next records.
     is_read_ahead: bool,
-}
-
-/// An offset past the end of our log is wrong, unless it came from a newer leader that we have not heard
-/// of. OFFSET_OUT_OF_RANGE makes a consumer skip or repeat records, so it waits for the in-sync set to
-/// confirm that we lead.
-enum Doubt {
-    None,
-    Asked(Waiter),
-    Answered(Result<(), Refusal>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +122,6 @@ pub(super) struct Terms {
     pub is_throttled: bool,
     /// Whether it may ask the disk for more than it has already.
     pub may_load: bool,
-    /// When the fetch arrived, which is what a leader's lease must cover.
     pub arrival: Arrival,
 }
 
@@ -154,7 +143,6 @@ pub(super) enum Progress {
 
 impl Cursor {
     pub fn new(place: Place, topic: TopicKey, index: i32) -> Self {
-        let (doubt, told) = (Doubt::None, Bounds::UNKNOWN);
         Self {
             place,
             topic,
@@ -163,8 +151,7 @@ impl Cursor {
             offset: 0,
             epoch: -1,
             max_bytes: 0,
-            doubt,
-            told,
+            told: Bounds::UNKNOWN,
             marked: false,
             part: None,
             is_read_ahead: false,
@@ -173,7 +160,7 @@ impl Cursor {
 
     pub fn seek(&mut self, asked: &FetchPartition) {
         if mem::replace(&mut self.offset, asked.fetch_offset) != asked.fetch_offset {
-            (self.doubt, self.is_read_ahead) = (Doubt::None, false);
+            self.is_read_ahead = false;
         }
         self.epoch = asked.current_leader_epoch;
         self.max_bytes = asked.partition_max_bytes.max(0) as usize;
@@ -186,21 +173,12 @@ impl Cursor {
 
     pub fn unwatch(&mut self, watch: &mut Watch) {
         if let Some(id) = self.id.take() {
-            watch.partitions.remove(&(id, self.place));
+            watch.remove(&(id, self.place));
         }
     }
 
-    /// Whether this was the confirmation that it waited for.
-    pub fn confirm(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) -> bool {
-        let awaited = matches!(self.doubt, Doubt::Asked(asked) if asked == waiter);
-        if awaited {
-            self.doubt = Doubt::Answered(outcome);
-        }
-        awaited
-    }
-
-    /// If it has records to read and its leader's lease is being renewed, how long that may take.
-    pub fn awaits_lease(
+    /// If it has records to read and has yet to pass the read barrier, how long that may take.
+    pub fn awaits_barrier(
         &mut self,
         now: Now,
         replicas: &mut Replicas,
@@ -209,10 +187,7 @@ impl Cursor {
     ) -> Option<Moment> {
         let id = self.id.or_else(|| self.locate(replicas, watch).ok())?;
         replicas.leading(id).ok().filter(|leading| self.offset < leading.high_watermark)?;
-        match replicas.lease(now, id, arrival) {
-            Lease::Renewing { until } => Some(until),
-            Lease::Held | Lease::Lost => None,
-        }
+        pass_barrier(now, replicas, id, arrival).ok()?
     }
 
     pub fn gather(
@@ -275,17 +250,16 @@ impl Cursor {
         let misleading = self.offset >= high_watermark && !leading.is_settled();
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
+        // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         if self.offset > end {
-            self.question_leadership(now, id, replicas, watch)?;
+            pass_barrier(now, replicas, id, terms.arrival)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
-        if self.offset < high_watermark {
-            match replicas.lease(now, id, terms.arrival) {
-                Lease::Held => {}
-                Lease::Renewing { until } => return Ok(Progress::Unconfirmed { until }),
-                Lease::Lost => return Err(ErrorCode::NotLeaderOrFollower),
-            }
+        if self.offset < high_watermark
+            && let Some(until) = pass_barrier(now, replicas, id, terms.arrival)?
+        {
+            return Ok(Progress::Unconfirmed { until });
         }
         self.read(id, offsets.end_for(terms.isolation), replicas, part, terms)
     }
@@ -297,36 +271,11 @@ impl Cursor {
         }
         if self.id.is_some() {
             self.unwatch(watch);
-            self.doubt = Doubt::None;
             return Err(self.topic.unknown());
         }
         let id = topics::partition_of(self.topic.find(replicas.image())?, self.index)?;
-        watch.partitions.insert((id, self.place));
+        watch.insert((id, self.place));
         Ok(*self.id.insert(id))
-    }
-
-    /// `Ok` while the answer is awaited.
-    fn question_leadership(
-        &mut self,
-        now: Now,
-        id: PartitionId,
-        replicas: &mut Replicas,
-        watch: &mut Watch,
-    ) -> Result<(), ErrorCode> {
-        let waiter = match mem::replace(&mut self.doubt, Doubt::None) {
-            Doubt::Answered(Ok(())) => return Err(ErrorCode::OffsetOutOfRange),
-            // Whatever the refusal, this is the error that makes a consumer look for the leader again.
-            Doubt::Answered(Err(_)) => return Err(ErrorCode::NotLeaderOrFollower),
-            Doubt::Asked(waiter) => waiter,
-            Doubt::None => {
-                let key = watch.confirmations.vacant_key() as u64;
-                replicas.confirm(now, id, Waiter(key)).map_err(|_| ErrorCode::NotLeaderOrFollower)?;
-                watch.confirmations.insert(self.place);
-                Waiter(key)
-            }
-        };
-        self.doubt = Doubt::Asked(waiter);
-        Ok(())
     }
 
     fn read(

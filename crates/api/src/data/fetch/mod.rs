@@ -20,11 +20,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Delta, Image, QuotaKey};
-use shoal_replication::{Reader, Refusal, Replicas, Waiter};
+use shoal_replication::{Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_wire::messages::{FetchRequest, FetchResponse};
-use slab::Slab;
 
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
@@ -56,13 +55,8 @@ const CLOSING_EPOCH: i32 = -1;
 /// A cursor's session, and its key there.
 type Place = (ConnectionId, usize);
 
-/// The ways from a notice back to the cursors that it concerns.
-#[derive(Default)]
-struct Watch {
-    partitions: BTreeSet<(PartitionId, Place)>,
-    /// By waiter.
-    confirmations: Slab<Place>,
-}
+/// The way from a notice back to the cursors that it concerns.
+type Watch = BTreeSet<(PartitionId, Place)>;
 
 pub(crate) struct Fetches {
     sessions: FxHashMap<ConnectionId, Session>,
@@ -163,19 +157,12 @@ impl Fetches {
     }
 
     pub fn wake(&mut self, id: PartitionId) {
-        let watchers = self.watch.partitions.range((id, (ConnectionId(0), 0))..);
+        let watchers = self.watch.range((id, (ConnectionId(0), 0))..);
         for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
             let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
             if session.mark(key) {
                 self.woken.push_back(connection);
             }
-        }
-    }
-
-    pub fn handle_confirmed(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) {
-        let (connection, key) = self.watch.confirmations.remove(waiter.0 as usize);
-        if self.sessions.get_mut(&connection).is_some_and(|session| session.confirm(key, waiter, outcome)) {
-            self.woken.push_back(connection);
         }
     }
 

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Account, Frame, Moment, Now, mark};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
 use slab::Slab;
@@ -18,7 +18,7 @@ use crate::alarms::Alarms;
 use crate::connections::Responder;
 use crate::topics::TopicKey;
 
-/// How long past its time an empty response waits for the in-sync replicas to confirm their leader.
+/// How long past its time an empty response waits at the read barrier.
 const GRACE: Duration = Duration::from_secs(1);
 /// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
 /// This is less than any stock client's time-out.
@@ -62,7 +62,7 @@ pub(super) struct Session {
     peak_bytes: usize,
     /// The cursors that may have something to say, longest waiting first. No other has.
     marked: VecDeque<usize>,
-    /// So many at the back have yet to be checked for a lease.
+    /// So many at the back have yet to come to the read barrier.
     unchecked: usize,
     /// Those that the waiting fetch has had to pass over. They count as marked, and go first next time.
     passed_over: Vec<usize>,
@@ -121,7 +121,7 @@ impl Poll {
         mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
-    /// Until when it waits for a cold read, unless that time has passed. A wait for a lease takes nothing from it.
+    /// Until when it waits for a cold read, unless that time has passed. A wait at the barrier takes nothing from it.
     fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
         let until = *self.loading_since.get_or_insert(now) + COLD_READ_WAIT;
         Some(until).filter(|&until| now < until && !self.is_full)
@@ -238,11 +238,6 @@ impl Session {
         was_held_up || self.poll.is_some() && self.marked.len() == 1
     }
 
-    /// As `mark`. The cursor that asked may have gone or moved since.
-    pub fn confirm(&mut self, key: usize, waiter: Waiter, outcome: Result<(), Refusal>) -> bool {
-        self.cursors.get_mut(key).is_some_and(|cursor| cursor.confirm(waiter, outcome)) && self.mark(key)
-    }
-
     /// The most that the waiting fetch may have of the broker's memory.
     pub fn set_share(&mut self, bytes: usize) {
         self.poll.iter_mut().for_each(|poll| poll.terms.budget.share = bytes);
@@ -265,12 +260,12 @@ impl Session {
             poll.set_alarm(Some(poll.rests_until), alarms);
             return None;
         }
-        // All wait, or a slow consumer would only ever get the partitions whose leases are kept up by writes.
+        // All wait, or a slow consumer would only ever get the partitions that writes let pass.
         let arrival = poll.terms.arrival;
         let unchecked = self.marked.range(self.marked.len() - self.unchecked..);
-        let renewals =
-            unchecked.filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrival));
-        let held_until = renewals.max().or_else(|| self.gather(now, replicas, watch));
+        let waits =
+            unchecked.filter_map(|&key| self.cursors[key].awaits_barrier(now, replicas, watch, arrival));
+        let held_until = waits.max().or_else(|| self.gather(now, replicas, watch));
         let poll = self.poll.as_mut()?;
         poll.is_held_up = held_until.is_some();
         if poll.is_held_up {
