@@ -42,7 +42,7 @@ mod sounding;
 mod usage;
 mod verification;
 
-pub use barrier::{Arrival, Passage};
+pub use barrier::{Arrival, Claim, Passage};
 pub use inquiry::Inquiry;
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};

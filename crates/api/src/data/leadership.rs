@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 
 use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
 use shoal_metadata::Broker;
-use shoal_replication::{Arrival, Leading, Passage, Replicas};
+use shoal_replication::{Arrival, Claim, Leading, Passage, Replicas};
 use shoal_wire::{ErrorCode, Writer};
 
 use crate::cluster::write_broker;
@@ -30,8 +30,9 @@ pub(super) fn pass_barrier(
     replicas: &mut Replicas,
     id: PartitionId,
     arrival: Arrival,
+    claim: Claim,
 ) -> Result<Option<Moment>, ErrorCode> {
-    match replicas.pass_barrier(now, id, arrival) {
+    match replicas.pass_barrier(now, id, arrival, claim) {
         Passage::Passed => Ok(None),
         Passage::Pending { until } => Ok(Some(until)),
         // This is the error that makes a client look for the leader again.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::Records;
-use shoal_replication::{Arrival, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
+use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
@@ -132,7 +132,7 @@ impl Lookups {
         // All peers are asked now, or each would wait for the one before.
         for id in questions.iter().filter_map(|question| question.id.ok()) {
             if replicas.leading(id).is_ok() {
-                replicas.pass_barrier(now, id, arrival);
+                replicas.pass_barrier(now, id, arrival, Claim::Presence);
             }
         }
         let (answers, arrived, alarm) = (Vec::new(), now.at, now.at);
@@ -312,7 +312,8 @@ impl Question {
             Wanted::EndOfEpoch(asked) if knows_end_of(&leading, asked) => Ok(None),
             // Until then the last leader may have acknowledged more than our high watermark shows.
             Wanted::Time(..) if !leading.is_settled() => Err(ErrorCode::OffsetNotAvailable),
-            _ => pass_barrier(now, replicas, self.id?, arrival),
+            Wanted::Time(..) => pass_barrier(now, replicas, self.id?, arrival, Claim::Absence),
+            _ => pass_barrier(now, replicas, self.id?, arrival, Claim::Presence),
         }
     }
 

@@ -43,6 +43,16 @@ const QUESTIONS_IN_FLIGHT: usize = 4;
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival(u64);
 
+/// What an answer says of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// These records are there.
+    Presence,
+    /// There are no more. A machine that was put back with its memory has lost some, and its replicas know that where the
+    /// controller does not. So while all of them are live, an echo needs the answer of one beside it.
+    Absence,
+}
+
 /// Whether a read may be answered from this broker's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Passage {
@@ -64,7 +74,7 @@ pub struct Barrier {
     changes: Changes,
     pub proposals: Proposals,
     /// The earliest round for which readers of each partition wait, and since when any has.
-    readers: BTreeMap<PartitionId, (u64, Moment)>,
+    readers: BTreeMap<(PartitionId, Claim), (u64, Moment)>,
     waiters: VecDeque<Waiting>,
     review_at: Option<Moment>,
 }
@@ -143,16 +153,22 @@ impl Replicas {
     }
 
     /// Whether a read may be given records, or offsets. It has the questions asked that this takes.
-    pub fn pass_barrier(&mut self, now: Now, id: PartitionId, Arrival(round): Arrival) -> Passage {
+    pub fn pass_barrier(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        Arrival(round): Arrival,
+        claim: Claim,
+    ) -> Passage {
         self.set_time(now);
         if !self.has_part_in(id) {
             return Passage::Failed;
         }
-        if self.is_current(id, round) {
+        if self.is_current(id, round, claim) {
             return Passage::Passed;
         }
         mark!("replication: a read waits at the barrier");
-        let (earliest, since) = self.cx.barrier.readers.entry(id).or_insert((round, now.at));
+        let (earliest, since) = self.cx.barrier.readers.entry((id, claim)).or_insert((round, now.at));
         *earliest = round.min(*earliest);
         let until = *since + GIVE_UP;
         self.cx.barrier.review_by(now.at + QUICK);
@@ -165,7 +181,9 @@ impl Replicas {
         self.set_time(now);
         self.leading(id)?;
         let waiting = Waiting { id, round: self.cx.next_round(), since: now.at, waiter, refusal: None };
-        if self.is_current(id, waiting.round) && self.cx.barrier.waiters.iter().all(|it| it.id != id) {
+        if self.is_current(id, waiting.round, Claim::Absence)
+            && self.cx.barrier.waiters.iter().all(|it| it.id != id)
+        {
             self.cx.notices.push_back(waiting.notice(Ok(())));
         } else {
             self.cx.barrier.waiters.push_back(waiting);
@@ -250,15 +268,15 @@ impl Replicas {
             return;
         }
         let mut readers = mem::take(&mut self.cx.barrier.readers);
-        readers.retain(|&id, &mut (round, _)| {
-            let goes = !self.has_part_in(id) || self.is_current(id, round);
+        readers.retain(|&(id, claim), &mut (round, _)| {
+            let goes = !self.has_part_in(id) || self.is_current(id, round, claim);
             self.cx.notices.extend(goes.then_some(Notice::Readable(id)));
             !goes
         });
         let mut waiters = mem::take(&mut self.cx.barrier.waiters);
         waiters.retain(|it| {
             let failure = (now - it.since >= GIVE_UP).then_some(Err(Refusal::NotLeader));
-            let outcome = self.is_current(it.id, it.round).then_some(Ok(())).or(failure);
+            let outcome = self.is_current(it.id, it.round, Claim::Absence).then_some(Ok(())).or(failure);
             self.cx.notices.extend(outcome.map(|outcome| it.notice(outcome)));
             outcome.is_none()
         });
@@ -289,7 +307,7 @@ impl Replicas {
     }
 
     /// Whether our replica had missed nothing by this round. If that is not known yet, it is asked.
-    fn is_current(&mut self, id: PartitionId, round: u64) -> bool {
+    fn is_current(&mut self, id: PartitionId, round: u64, claim: Claim) -> bool {
         let Context { barrier, image, links, me, now, .. } = &mut self.cx;
         let Some((role, partition)) = self.roles.get(&id).zip(image.partition(id)) else { return false };
         let missed = barrier.missed.get(&id);
@@ -305,12 +323,16 @@ impl Replicas {
             }
             _ => return false,
         };
-        if barrier.is_echoed(round) {
+        let counted = partition.replicas.iter().filter(|it| it.is_in_sync() || proposed.contains(&it.broker));
+        let peers = counted.map(|it| it.broker).filter(|&it| it != me.id);
+        let has_answered = |peer| barrier.peers.get(&peer).is_some_and(|it| it.answer_for(round).is_some());
+        if barrier.is_echoed(round)
+            && (claim == Claim::Presence || peers.clone().any(|it| has_answered(it) || !image.is_live(it)))
+        {
             mark!("replication: an echo lets a read pass");
             return true;
         }
-        let asked = partition.replicas.iter().filter(|it| it.is_in_sync() || proposed.contains(&it.broker));
-        for peer in asked.map(|it| it.broker).filter(|&it| it != me.id) {
+        for peer in peers {
             let source = barrier.peers.entry(peer).or_default();
             if source.answer_for(round).is_none() {
                 is_current = false;

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use shoal_base::{Batches, Moment, Now, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::{Arrival, Isolation, Offsets, Pick, Read, Reader, Replicas};
+use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
@@ -187,7 +187,7 @@ impl Cursor {
     ) -> Option<Moment> {
         let id = self.id.or_else(|| self.locate(replicas, watch).ok())?;
         replicas.leading(id).ok().filter(|leading| self.offset < leading.high_watermark)?;
-        pass_barrier(now, replicas, id, arrival).ok()?
+        pass_barrier(now, replicas, id, arrival, Claim::Presence).ok()?
     }
 
     pub fn gather(
@@ -252,12 +252,13 @@ impl Cursor {
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         if self.offset > end {
-            pass_barrier(now, replicas, id, terms.arrival)?.ok_or(ErrorCode::OffsetOutOfRange)?;
+            pass_barrier(now, replicas, id, terms.arrival, Claim::Absence)?
+                .ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
         if self.offset < high_watermark
-            && let Some(until) = pass_barrier(now, replicas, id, terms.arrival)?
+            && let Some(until) = pass_barrier(now, replicas, id, terms.arrival, Claim::Presence)?
         {
             return Ok(Progress::Unconfirmed { until });
         }
