@@ -8,6 +8,7 @@ use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
 use crate::barrier::Barrier;
+use crate::catch_up::Pace;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
@@ -19,6 +20,7 @@ pub struct Context {
     pub image: Image,
     pub store: Store,
     pub links: Links,
+    pub pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
     pub controller: Option<BrokerId>,
@@ -46,6 +48,8 @@ pub struct Context {
     /// Numbers the moments at which we came to need word that our metadata is not out of date.
     pub rounds: u64,
     pub barrier: Barrier,
+    /// Those that have yet to be reported.
+    pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
 }
 

@@ -8,7 +8,7 @@ use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::barrier::Barrier;
-use crate::catch_up::Throttle;
+use crate::catch_up::{CatchUp, Pace};
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
@@ -39,7 +39,7 @@ pub struct Replicas {
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
     pub(crate) echo_asked: Asked,
     pub(crate) deletion_reporter: DeletionReporter,
-    pub(crate) throttle: Throttle,
+    pub(crate) catch_up: CatchUp,
     /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
     /// All of them, which may be the start of being cut off.
@@ -65,6 +65,7 @@ impl Replicas {
             image: Image::default(),
             store,
             links: Links::default(),
+            pace: Pace::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
             controller: None,
@@ -82,6 +83,7 @@ impl Replicas {
             attempts: 0,
             rounds: 0,
             barrier: Barrier::default(),
+            owed_compactions: Vec::new(),
             expiries: Expiries::default(),
         };
         Self {
@@ -96,7 +98,7 @@ impl Replicas {
             expected_leftovers: BTreeSet::new(),
             echo_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
-            throttle: Throttle::default(),
+            catch_up: CatchUp::default(),
             cut_off: false,
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
@@ -184,7 +186,7 @@ impl Replicas {
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(outputs);
         }
-        self.feed_laggards();
+        self.feed_laggards(outputs);
         self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         self.cx.store.poll(now, &mut self.jobs);
@@ -192,6 +194,7 @@ impl Replicas {
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
         self.send_questions(outputs);
+        outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
@@ -205,6 +208,7 @@ impl Replicas {
             unread_notices,
             self.review_at,
             self.cx.barrier.deadline(),
+            self.catch_up.due,
             self.comparison.deadline(),
             self.cx.store.deadline(),
         ])
@@ -282,6 +286,10 @@ impl Replicas {
                         Some(Role::Follower(follower)) => follower.promise_what_is_clean(&mut self.cx),
                         _ => {}
                     }
+                    continue;
+                }
+                storage::Notice::Received(id) => {
+                    self.go_on_receiving(id);
                     continue;
                 }
                 storage::Notice::SetAside(id) => {

@@ -7,6 +7,7 @@ use shoal_metadata::Standing;
 use shoal_storage::Generation;
 
 use super::deletion::Deletions;
+use super::feeding::LastTransfer;
 use super::matching::Matching;
 use crate::message::Session;
 use crate::patience::Stopwatch;
@@ -110,6 +111,7 @@ pub struct Progress {
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
+    pub last_transfer: Option<Box<LastTransfer>>,
 }
 
 impl Progress {
@@ -130,6 +132,7 @@ impl Progress {
             deletions: None,
             durability: Durability::default(),
             stranded_at: None,
+            last_transfer: None,
         }
     }
 

@@ -45,6 +45,7 @@ pub struct Machine {
     /// The run that goes on as if from a snapshot of its memory, until it ends, and the index that it had applied then.
     pub reverts_to: Option<(Incarnation, u64)>,
     pub keeps_memo_of_logs: bool,
+    pub loses_request: fn(&shoal_metadata::Request) -> bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -85,6 +86,7 @@ impl Machine {
             twin_of: None,
             reverts_to: None,
             keeps_memo_of_logs: false,
+            loses_request: |_| false,
             jobs: Vec::new(),
             jobs_given: 0,
         }
