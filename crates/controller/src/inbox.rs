@@ -97,6 +97,7 @@ impl Inbox {
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) | Request::ReportMended(damaged) => damaged.len(),
+            Request::ReportOwedCompactions(owed) => owed.len(),
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),
@@ -110,7 +111,7 @@ impl Inbox {
             | Request::DiskFull
             | Request::HandOver
             | Request::Echo(_)
-            | Request::EchoForAdmin(_)
+            | Request::UrgentEcho(_)
             | Request::ReportClock(_)
             | Request::ReportFrames(_)
             | Request::ReportUnreadable { .. }

@@ -7,6 +7,8 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender
 use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
+use crate::barrier::Barrier;
+use crate::catch_up::Pace;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
@@ -18,6 +20,7 @@ pub struct Context {
     pub image: Image,
     pub store: Store,
     pub links: Links,
+    pub pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
     pub controller: Option<BrokerId>,
@@ -44,8 +47,9 @@ pub struct Context {
     pub attempts: u32,
     /// Numbers the moments at which we came to need word that our metadata is not out of date.
     pub rounds: u64,
-    /// The last of those for which the controller has given it.
-    pub echoed: u64,
+    pub barrier: Barrier,
+    /// Those that have yet to be reported.
+    pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
 use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
+use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,19 +24,13 @@ pub enum Message {
     },
     ToFollower(Session, FromLeader),
     ToLeader(Session, FromFollower),
-    /// Do you know of an epoch after this one?
-    Check {
-        partition: PartitionId,
-        epoch: LeaderEpoch,
+    /// Has any of your partitions changed since this index of the metadata? See [`crate::barrier`].
+    AnyNews {
         round: u64,
+        index: u64,
     },
-    /// No.
-    Checked {
-        partition: PartitionId,
-        epoch: LeaderEpoch,
-        round: u64,
-    },
-    /// Yes: the answer to anything said in an epoch that has ended.
+    News(News),
+    /// The answer to anything said in an epoch that has ended.
     Superseded {
         partition: PartitionId,
         epoch: LeaderEpoch,
@@ -55,6 +50,52 @@ pub enum Message {
         partition: PartitionId,
         index: u64,
     },
+    /// With the number that the leader has given to the transfer.
+    Transfer(Session, u64, Transfer),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    /// Once you answer, ranges will follow from your log's end, on other connections.
+    Begin,
+    /// Drop what you have not adopted.
+    End,
+    Answer(TransferAnswer),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TransferAnswer {
+    /// The ranges up to here have left my memory. That does not make them durable.
+    Written(Offset),
+    /// My log has the ranges up to `until`, and ends at `end`.
+    Adopted { until: Offset, end: Offset },
+    /// I adopt nothing more, so go on with batches.
+    Ended,
+}
+
+/// A frame on a bulk connection is this, and then batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RangeHead {
+    /// Of the leader, and of the follower.
+    pub runs: (Incarnation, Incarnation),
+    pub partition: PartitionId,
+    pub transfer: u64,
+    /// Its batches are all that end after the first of these, and by the last.
+    pub offsets: Range<Offset>,
+    pub high_watermark: Offset,
+    pub age_ms: u64,
+    pub basis: Provenance,
+    pub ends_segment: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    pub round: u64,
+    /// Any partition may have changed up to this index.
+    pub least_index: u64,
+    pub changes: Vec<Change>,
+    /// The brokers that I have asked the controller to admit to some in-sync set.
+    pub proposed: Vec<BrokerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

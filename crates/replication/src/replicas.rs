@@ -7,12 +7,12 @@ use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, e
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
-use crate::catch_up::Throttle;
+use crate::barrier::Barrier;
+use crate::catch_up::{CatchUp, Pace};
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
-use crate::echo::Echoes;
 use crate::expiry::Expiries;
 use crate::inquiry::{Inquiries, Leftover};
 use crate::link::{LinkId, Links};
@@ -37,9 +37,9 @@ pub struct Replicas {
     pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    pub(crate) echoes: Echoes,
+    pub(crate) echo_asked: Asked,
     pub(crate) deletion_reporter: DeletionReporter,
-    pub(crate) throttle: Throttle,
+    pub(crate) catch_up: CatchUp,
     /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
     /// All of them, which may be the start of being cut off.
@@ -65,6 +65,7 @@ impl Replicas {
             image: Image::default(),
             store,
             links: Links::default(),
+            pace: Pace::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
             controller: None,
@@ -81,7 +82,8 @@ impl Replicas {
             parked: Vec::new(),
             attempts: 0,
             rounds: 0,
-            echoed: 0,
+            barrier: Barrier::default(),
+            owed_compactions: Vec::new(),
             expiries: Expiries::default(),
         };
         Self {
@@ -94,9 +96,9 @@ impl Replicas {
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
             expected_leftovers: BTreeSet::new(),
-            echoes: Echoes::default(),
+            echo_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
-            throttle: Throttle::default(),
+            catch_up: CatchUp::default(),
             cut_off: false,
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
@@ -116,6 +118,7 @@ impl Replicas {
     pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
+            self.cx.barrier.handle_new_controller(now.at);
         }
     }
 
@@ -152,6 +155,7 @@ impl Replicas {
         self.set_time(now);
         self.read_storage_notices();
         self.release_synced();
+        self.review_barrier();
         let health = self.cx.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
@@ -182,13 +186,15 @@ impl Replicas {
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(outputs);
         }
-        self.feed_laggards();
+        self.feed_laggards(outputs);
         self.stop_leading_if_reverted();
         self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
+        self.send_questions(outputs);
+        outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
@@ -198,7 +204,14 @@ impl Replicas {
 
     pub fn deadline(&self) -> Option<Moment> {
         let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
-        earliest([unread_notices, self.review_at, self.comparison.deadline(), self.cx.store.deadline()])
+        earliest([
+            unread_notices,
+            self.review_at,
+            self.cx.barrier.deadline(),
+            self.catch_up.due,
+            self.comparison.deadline(),
+            self.cx.store.deadline(),
+        ])
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {
@@ -273,6 +286,10 @@ impl Replicas {
                         Some(Role::Follower(follower)) => follower.promise_what_is_clean(&mut self.cx),
                         _ => {}
                     }
+                    continue;
+                }
+                storage::Notice::Received(id) => {
+                    self.go_on_receiving(id);
                     continue;
                 }
                 storage::Notice::SetAside(id) => {

@@ -16,7 +16,6 @@ pub struct Asks {
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
     pub renewals: Vec<(PartitionId, LeaderEpoch)>,
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
-    pub needs_echo: bool,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
     pub mended: Vec<PartitionId>,
@@ -76,6 +75,7 @@ impl Replicas {
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_echo()
             || self.deletion_reporter.needs_review()
+            || self.catch_up.needs_review()
             || self.cut_off
             || self.peers_just_fell_silent
             || cx.links.need_review()
@@ -84,6 +84,7 @@ impl Replicas {
     pub(crate) fn review(&mut self, outputs: &mut Vec<Output>) {
         self.cx.links.review(&self.cx.clock);
         self.review_isolation();
+        self.review_transfers();
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);
@@ -100,7 +101,8 @@ impl Replicas {
         self.review_replacements();
         self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
-        self.ask_for_echo(asks.needs_echo, outputs);
+        self.ask_about_expiries(outputs);
+        self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
         outputs.extend(asks.into_requests().map(Output::Ask));
     }
 

@@ -29,7 +29,7 @@ const PROVE_WITHIN: Duration = Duration::from_secs(5);
 fn give_up_after(lane: Lane) -> Duration {
     match lane {
         Lane::Control => Duration::from_millis(1500),
-        Lane::Data | Lane::Operator => Duration::from_secs(3),
+        Lane::Data | Lane::Bulk | Lane::Operator => Duration::from_secs(3),
     }
 }
 
@@ -144,6 +144,7 @@ impl Visit {
         let result = result.and_then(|agreement| {
             let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
             stream.deregister(registry)?;
+            stream.tune()?;
             stream.give_up_after(give_up_after(lane))?;
             Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself, checks_clients })
         });

@@ -24,6 +24,12 @@ pub const HARSH_AND_LENIENT: &[(&str, &str, &str)] = &[
     ("delete.retention.ms", "1000", "3600000"),
 ];
 
+/// For a topic that must keep every record, whatever defaults a storm has left behind.
+pub fn keeping_all<'a, V: From<&'a str>>(others: &[(&'static str, &'a str)]) -> Vec<(&'static str, V)> {
+    let lenient = [("retention.ms", "-1"), ("retention.bytes", "-1"), ("cleanup.policy", "delete")];
+    lenient.iter().chain(others).map(|&(name, value)| (name, value.into())).collect()
+}
+
 /// Changes to a few of the keys. `None` restores the default.
 pub fn draw_changes<T>(
     dice: &mut Dice,
@@ -89,6 +95,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
+        "scrub.period.ms" => dice.scale(10_000, HOUR_MS),
         "move.max.disk.percent" => dice.between(10, 100),
         "slow.broker.wait.ms" => dice.scale(1, 200),
         "follower.lag.max.ms" => dice.scale(100, 2500),

@@ -45,6 +45,7 @@ pub struct Machine {
     /// The run that goes on as if from a snapshot of its memory, until it ends, and the index that it had applied then.
     pub reverts_to: Option<(Incarnation, u64)>,
     pub keeps_memo_of_logs: bool,
+    pub loses_request: fn(&shoal_metadata::Request) -> bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -85,6 +86,7 @@ impl Machine {
             twin_of: None,
             reverts_to: None,
             keeps_memo_of_logs: false,
+            loses_request: |_| false,
             jobs: Vec::new(),
             jobs_given: 0,
         }
@@ -266,7 +268,9 @@ impl World {
         // One that never heard of its drain cannot tell it from a lost registration.
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
-            || says("put back to a snapshot") && self.checks.has_reverted
+            || says("put back to a snapshot")
+                && (self.checks.has_reverted
+                    || self.checks.may_have_lost && !self.checks.ever_forgetful.is_empty())
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

@@ -195,6 +195,7 @@ fn a_client_that_has_read_its_offsets_since_the_last_commit_is_sent_no_probe() {
     let (mut cluster, commit) = with_member();
     let old = cluster.connect(0);
     commit_anew(&mut cluster, 0, &commit(20));
+    cluster.first_bytes = 0;
     cluster.call(old, 7, &OffsetFetchRequest::default().with_group_id(commit(0).group_id));
     assert!([30, 40].into_iter().all(|offset| takes(&mut cluster, old, &commit(offset))));
     assert_eq!(cluster.first_bytes, 0);
@@ -216,4 +217,13 @@ fn an_outsider_whose_pool_has_grown_waits_only_once() {
     for (client, offset) in [(new, 40), (old, 50), (new, 60), (old, 70)] {
         assert!(takes(&mut cluster, client, &as_outsider(offset)));
     }
+}
+
+#[test]
+fn a_commit_is_fenced_although_its_connection_arrives_as_late() {
+    let mut cluster = cluster(1);
+    commit_anew(&mut cluster, 0, &as_outsider(20));
+    let late = cluster.connect(0);
+    send_late(&mut cluster, late, 9, &as_outsider(10));
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
 }

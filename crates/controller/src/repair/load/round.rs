@@ -42,6 +42,7 @@ struct Candidate<'a> {
     leader: Seat,
     /// A person chose its replicas, so only its leadership may move.
     pinned: bool,
+    /// Or it must stay as it is for another reason.
     moved: bool,
 }
 
@@ -119,6 +120,9 @@ impl<'a> Round<'a> {
     /// Returns how many were moved.
     pub fn move_leaders(&mut self, draft: &mut Draft) -> usize {
         self.effort = 0;
+        for Candidate { id, partition, moved, .. } in &mut self.candidates {
+            *moved |= partition.brokers().any(|broker| draft.owes_compaction(*id, broker));
+        }
         let mut moved = 0;
         while self.effort < EFFORT {
             // A pair costs two moves, so it is the second choice.
