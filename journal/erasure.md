@@ -39,7 +39,8 @@ rest would have been two mechanisms.
 - **A wiped journal looked young.** A start tells that it has lost its checkpoint by the numbers of old frames. So the first block keeps a number.
 - **Each erasure closed the segment that it copied.** With a deletion every minute, a log with an occasional large batch would have gained 1,440 segments a day. The copy is now open in its place.
 - **An erasure copied one segment for ever.** Its log had been removed and begun anew, so it never reached the start that had been noted. The random test found this; the first two were found by reading.
-- The checkpoint that ends an erasure is saved before its wipe. So it must still say that erasure is owed, and a third one takes that back.
+- **One file was wiped twice, and the other never.** At first one checkpoint wiped before the copying, and one after it. The files take turns, so an ordinary checkpoint between them spoilt that. The store's tests
+  and 200 seeds passed, and 3 of the next 500 did not. Both wipes now come first, and go by name.
 
 ## Tests
 

@@ -292,14 +292,14 @@ impl Journal {
         self.used.iter().sum()
     }
 
-    /// Like a cut, these must wait until the checkpoint in progress is saved. Each is about as long as a growth.
-    pub fn wipe_other_file(&mut self) -> impl Iterator<Item = Wipe> + use<> {
+    /// Returns its name too. Like a cut, the wipes must wait until the checkpoint in progress is saved.
+    pub fn wipe_other_file(&mut self) -> (&'static str, impl Iterator<Item = Wipe> + use<>) {
         assert!(!self.other_is_free, "a checkpoint is in progress");
         let (other, last_frame) = (1 - self.next.file, self.next.frames_before());
         let end = mem::take(&mut self.used[other]).min(self.prepared[other]).next_multiple_of(BLOCK as u64);
         let step = self.limits.journal_growth.next_multiple_of(BLOCK as u64);
         let wipe = move |from| Wipe { name: FILES[other], blocks: from..end.min(from + step), last_frame };
-        (0..end).step_by(step as usize).map(wipe)
+        (FILES[other], (0..end).step_by(step as usize).map(wipe))
     }
 
     pub fn first_unused_shared_file(&self) -> SharedFile {

@@ -87,8 +87,7 @@ impl Store {
             self.background.remove(freed.iter().map(Garbage::of));
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;
-            self.sweep.touched |= !self.sharing.sizes.is_empty();
-            self.note_checkpoint_for_erasure(now);
+            self.sweep.touched |= !self.sharing.sizes.is_empty() || self.erasures.is_running();
         }
     }
 
@@ -144,7 +143,10 @@ impl Store {
     }
 
     fn begin_checkpoint(&mut self) {
-        let erases = self.prepare_erasing_checkpoint();
+        let erases = self.needs_erasing_checkpoint();
+        if erases {
+            self.flush_cut_batches();
+        }
         let checkpoints = &mut self.checkpoints;
         checkpoints.begun += 1;
         checkpoints.due = None;
@@ -167,11 +169,11 @@ impl Store {
             provenances: (self.logs.iter().map(|(&id, log)| (id, log.provenance())))
                 .filter(|it| it.1 != Provenance::default())
                 .collect(),
-            unerased_since_ms: self.erasures.since_ms(),
+            unerased_since_ms: self.erasures.since_ms_to_save(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {
-            self.background.wipe_with_checkpoint(self.journal.wipe_other_file());
+            self.wipe_with_checkpoint();
         }
         if self.should_shrink_journal() {
             let (name, size) = self.journal.shrink_other_file();

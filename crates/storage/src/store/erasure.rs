@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The journal's two files | Each of two checkpoints writes zeros over the one that it frees. |
 //! | Behind the end of a checkpoint, from a longer one | Those checkpoints are padded with zeros. |
-//! | Shared files | Between the two, each segment that points into one is copied. The files then go. |
+//! | Shared files | Then each segment that points into one is copied. The next checkpoint frees them. |
 //! | Segments, before their log's start or behind a truncation | Those are copied too. |
 //!
 //! A shared file also has stale copies of small batches, and nothing says of which logs. So one erasure takes on every
@@ -42,9 +42,19 @@ struct Erasure {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    Checkpoint { is_last: bool, has_begun: bool },
-    Waiting,
+    /// Every checkpoint wipes a file of the journal, until both have been.
+    Wiping {
+        wiped: Option<&'static str>,
+    },
+    /// For the last of those, and then until the copying is due.
+    Waiting {
+        checkpoint: u64,
+    },
     Copying,
+    /// This checkpoint frees what was copied.
+    Saving {
+        checkpoint: u64,
+    },
 }
 
 impl Erasures {
@@ -55,6 +65,15 @@ impl Erasures {
     /// The uptime at the oldest deletion whose records some file may still hold.
     pub fn since_ms(&self) -> Option<u64> {
         self.running.as_ref().map(|erasure| erasure.since_ms).or(self.next_since_ms)
+    }
+
+    /// The same, for a start from a checkpoint that begins now.
+    pub fn since_ms_to_save(&self) -> Option<u64> {
+        if let Some(Stage::Saving { .. }) = self.stage() { self.next_since_ms } else { self.since_ms() }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
     }
 
     fn stage(&self) -> Option<Stage> {
@@ -90,13 +109,21 @@ impl Store {
         let waited = Duration::from_millis(time.uptime_ms.cast_unsigned().saturating_sub(since_ms));
         let left_of = |wait: Duration| Some(wait.saturating_sub(waited)).filter(|it| !it.is_zero());
         if let Some(erasure) = &self.erasures.running {
-            if erasure.stage != Stage::Waiting {
-                return None;
+            match erasure.stage {
+                Stage::Waiting { checkpoint } if checkpoint <= self.checkpoints.saved() => {
+                    let time_left = left_of(self.wait_for(erasure).min(2 * third));
+                    if time_left.is_none() {
+                        self.erasures.enter(Stage::Copying);
+                    }
+                    return time_left;
+                }
+                Stage::Saving { checkpoint } if checkpoint <= self.checkpoints.saved() => {
+                    mark!("storage: an erasure ends");
+                    self.erasures.running = None;
+                    return self.erasures.next_since_ms.map(|_| Duration::ZERO);
+                }
+                _ => return None,
             }
-            return left_of(self.wait_for(erasure).min(2 * third)).or_else(|| {
-                self.erasures.enter(Stage::Copying);
-                None
-            });
         }
         let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
         let erasure = Erasure {
@@ -105,7 +132,7 @@ impl Store {
             shared_before: self.journal.first_unused_shared_file(),
             starts: cut.map(|(&id, log)| (id, log.start())).collect(),
             tried: BTreeSet::new(),
-            stage: Stage::Checkpoint { is_last: false, has_begun: false },
+            stage: Stage::Wiping { wiped: None },
         };
         left_of(self.wait_for(&erasure).min(third)).or_else(|| {
             self.journal.close_shared_file();
@@ -134,49 +161,47 @@ impl Store {
 
     pub(super) fn needs_erasing_checkpoint(&self) -> bool {
         self.erasures.running.as_ref().is_some_and(|erasure| {
-            matches!(erasure.stage, Stage::Checkpoint { has_begun: false, .. })
+            matches!(erasure.stage, Stage::Wiping { .. })
                 && erasure.ticket <= self.journal.synced()
                 && !self.is_full()
         })
     }
 
-    /// Returns whether the checkpoint that is about to begin is to erase.
-    pub(super) fn prepare_erasing_checkpoint(&mut self) -> bool {
-        let stage = self.erasures.stage().filter(|_| self.needs_erasing_checkpoint());
-        let Some(Stage::Checkpoint { is_last, .. }) = stage else { return false };
-        self.erasures.enter(Stage::Checkpoint { is_last, has_begun: true });
-        // Only the copy of a segment cuts a batch.
-        let cut = self.logs.iter().filter(|(_, log)| !is_last && log.starts_within_unflushed_batch());
+    /// Only the copy of a segment cuts a batch.
+    pub(super) fn flush_cut_batches(&mut self) {
+        let cut = self.logs.iter().filter(|(_, log)| log.starts_within_unflushed_batch());
         Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| self.flush(id, true));
-        true
     }
 
-    pub(super) fn note_checkpoint_for_erasure(&mut self, now: Moment) {
-        let Some(Stage::Checkpoint { is_last, has_begun: true }) = self.erasures.stage() else { return };
-        self.sweep.touched = true;
-        let Some(erasure) = self.erasures.running.take_if(|_| is_last) else {
-            return self.erasures.enter(Stage::Waiting);
-        };
-        mark!("storage: an erasure ends");
-        let left = self.segments_to_copy(&erasure).next().map(|segment| segment.file);
+    /// Has the checkpoint that has just begun wipe the file that it frees.
+    pub(super) fn wipe_with_checkpoint(&mut self) {
+        let (file, wipes) = self.journal.wipe_other_file();
+        self.background.wipe_with_checkpoint(wipes);
+        self.erasures.enter(match self.erasures.stage() {
+            Some(Stage::Wiping { wiped: Some(first) }) if first != file => {
+                Stage::Waiting { checkpoint: self.checkpoints.begun }
+            }
+            _ => Stage::Wiping { wiped: Some(file) },
+        });
+    }
+
+    /// To be asked only between two passes.
+    pub(super) fn next_segment_to_erase(&mut self, now: Moment) -> Option<FileId> {
+        let erasure = self.erasures.running.as_ref().filter(|it| it.stage == Stage::Copying)?;
+        let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
+        let next = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
+        if let Some(file) = next {
+            mark!("storage: an erasure copies a segment");
+            self.erasures.running.as_mut()?.tried.insert(file);
+            return next;
+        }
+        let left = self.segments_to_copy(erasure).next().map(|segment| segment.file);
         if let Some(file) = left {
             tracing::warn!("deleted records stay on the disk until {} can be copied", file.log_name());
             self.note_deletion();
         }
-        // A crash before this makes the next run erase again.
-        self.hasten_checkpoint(now + self.limits.checkpoint_delay);
-    }
-
-    /// To be asked only between two passes.
-    pub(super) fn next_segment_to_erase(&mut self) -> Option<FileId> {
-        let erasure = self.erasures.running.as_ref().filter(|it| it.stage == Stage::Copying)?;
-        let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
-        let file = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
-        mark!("storage: an erasure copies a segment", if file.is_some());
-        match file {
-            Some(file) => _ = self.erasures.running.as_mut()?.tried.insert(file),
-            None => self.erasures.enter(Stage::Checkpoint { is_last: true, has_begun: false }),
-        }
-        file
+        self.erasures.enter(Stage::Saving { checkpoint: self.checkpoints.begun + 1 });
+        self.hasten_checkpoint(now);
+        None
     }
 }

@@ -114,8 +114,11 @@ impl Store {
             let time = self.timekeeper.time(now);
             // An erasure and compaction take turns, since either may have work for hours.
             let may_erase = self.sweep.needy.is_empty() || mem::take(&mut self.sweep.has_compacted);
-            let file =
-                self.sweep.wasteful.take().or_else(|| may_erase.then(|| self.next_segment_to_erase())?);
+            let file = self
+                .sweep
+                .wasteful
+                .take()
+                .or_else(|| may_erase.then(|| self.next_segment_to_erase(now.at))?);
             let plan = match file {
                 Some(file) => self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file)),
                 None => {
