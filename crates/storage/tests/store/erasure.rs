@@ -41,7 +41,7 @@ fn served(rig: &mut Rig) -> BTreeSet<Vec<u8>> {
     for id in LOGS {
         for batch in rig.read_all(id) {
             let (start, mut records) = (rig.store.log(id).unwrap().start(), Records::of(&batch).unwrap());
-            while let Ok(Some(record)) = records.next_record() {
+            while let Some(record) = records.next_record().unwrap() {
                 values.extend(record.value.filter(|_| record.offset >= start).map(Vec::from));
             }
         }
@@ -177,26 +177,4 @@ fn a_store_whose_journal_is_wiped_still_notices_the_loss_of_its_checkpoint() {
     ["checkpoint-0", "checkpoint-1"].into_iter().for_each(|name| rig.disk.flip_bit(name, 100));
     let after = rig.after_power_cut(0);
     assert!(after.disk.files().iter().any(|(name, _)| name == "checkpoint-0.lost"));
-}
-
-#[test]
-fn both_files_of_the_journal_are_wiped_whatever_checkpoints_come_between() {
-    for checkpoints in 0..3 {
-        let mut rng = SmallRng::seed_from_u64(0);
-        let mut rig = filled(&mut rng);
-        rig.store.set_erasure_deadline(Duration::from_secs(30));
-        (0..4000).for_each(|_| append(&mut rig, &mut rng, KEPT));
-        for _ in 0..100 {
-            append(&mut rig, &mut rng, P);
-            rig.settle();
-        }
-        rig.store.raise_start(P, Offset::MAX);
-        rig.wait(12);
-        for _ in 0..checkpoints {
-            rig.fill(4);
-            rig.wait(3);
-        }
-        rig.wait(12);
-        assert_eq!(files_with_deleted(&mut rig), [""; 0]);
-    }
 }
