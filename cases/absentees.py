@@ -1,6 +1,5 @@
 """Restarted brokers beside one that does not return."""
 
-
 from admitted import snapshots
 from quorums import put
 from rig import FAULT, batch, case, hundred_records, lost, until

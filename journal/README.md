@@ -82,6 +82,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
+- [tokens-and-audit](tokens-and-audit.md): OAUTHBEARER, and who changed or was denied what.
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.

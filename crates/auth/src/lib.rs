@@ -1,9 +1,10 @@
-//! Passwords, SCRAM and PLAIN, for both ends of a connection. Nothing here does I/O or draws on the
+//! Passwords, SCRAM and PLAIN, for both ends of a connection, and tokens for the broker. Nothing here does I/O or draws on the
 //! system's randomness, and nothing that would help to guess a password can be printed.
 
 mod credential;
 mod decoys;
 mod nonces;
+pub mod oauth;
 pub mod plain;
 pub mod scram;
 
@@ -22,4 +23,8 @@ pub enum Error {
     Wrong,
     #[error("the broker could not prove that it knows this user")]
     FalseBroker,
+    #[error("the token {0}")]
+    Token(&'static str),
+    #[error("its token names a key that this broker has not had from the provider")]
+    UnknownKey,
 }

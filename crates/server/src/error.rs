@@ -25,6 +25,8 @@ pub enum Error {
         "every broker in --join rejected this one; set SHOAL_CLUSTER_SECRET to the secret that they have"
     )]
     WrongSecret,
+    #[error("{0}")]
+    OAuth(String),
     #[error(
         "the cluster checks its clients, or has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
     )]

@@ -25,6 +25,7 @@ mod lobby;
 mod mail;
 mod names;
 mod net;
+mod oauth_keys;
 mod open_files;
 #[doc(hidden)]
 pub mod peer;
@@ -37,6 +38,7 @@ pub use control::{Console, NoReport, Probe};
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use listeners::{ClientListener, Protocol};
+pub use oauth_keys::OAuth;
 pub use peer::Secret;
 pub use process::exit_soon;
 pub use shoal_node::quorum::{Copies, Instruction, Report, Step, next_step_of_adopt, next_step_of_init};

@@ -47,6 +47,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// Clients can log in with a password.
     pub sasl: bool,
+    /// And with a token.
+    pub oauth: Option<crate::OAuth>,
     /// It may start without authentication in a cluster that has it.
     pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
@@ -55,7 +57,7 @@ pub struct Config {
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
 /// when this returns. `observe` is called once, just before the broker starts to answer probes.
-pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
+pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
     let folder = folder::once_there_is_room(|| Folder::open(&config.data_dir, open_files))?;
@@ -65,6 +67,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let lobbies = config.listeners.iter().chain(floating).filter(|it| it.protocol.tls).count();
     let limits = Limits::new(open_files.clients(lobbies));
     let policy = config.policy();
+    config.oauth.take().map(crate::OAuth::watch).transpose()?;
     let openness = match (policy.authenticates(), config.lets_everyone_in) {
         (true, _) => Openness::Locked,
         (false, true) => Openness::Open,
@@ -188,6 +191,7 @@ impl Config {
     fn policy(&self) -> Policy {
         Policy {
             passwords: self.sasl.then(|| Passwords::new(clock::entropy(), self.admin_password.as_ref())),
+            tokens: self.oauth.as_ref().map(|it| it.provider.clone()),
             certificates: self.takes_certificates(),
             super_users: self.super_users.iter().cloned().collect(),
         }

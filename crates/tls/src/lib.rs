@@ -96,7 +96,7 @@ fn serve(
 }
 
 /// Prefers AES-128, which takes ten rounds a block where AES-256 takes fourteen.
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     #[allow(
         deprecated,
         reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone"

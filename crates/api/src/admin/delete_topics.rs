@@ -52,8 +52,7 @@ impl Handler for DeleteTopicsRequest {
 fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Result<&'a Topic, Failure> {
     let may_delete = |name| {
         rights
-            .on_cluster(image, Operation::Delete)
-            .or_else(|_| rights.on_topic(image, Operation::Delete, name))
+            .on_cluster_or_topic(image, Operation::Delete, name)
     };
     let topic = match (&asked.name, asked.topic_id.is_nil()) {
         (Some(name), true) => may_delete(name).and_then(|()| topics::named(image, name))?,

@@ -2,6 +2,7 @@
 //! outcome, so a client that creates a topic here can use it here at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use shoal_wire::{Encodable, ErrorCode};
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
+use crate::security::{Rights, audit};
 use crate::failure::Failure;
 use crate::fence::Probe;
 use crate::{ConnectionId, Output, topics};
@@ -45,6 +47,8 @@ impl Outcomes {
 type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
 
 struct Errand {
+    /// If any step went to the controller.
+    audited: Option<Rights>,
     account: Account,
     warrant: Option<Warrant>,
     /// The steps that the controller has fenced, by token. They are sent again if the client is shown to be there.
@@ -85,6 +89,8 @@ pub(crate) struct Errands {
     alarms: Alarms,
     holds: Alarms,
     unsent: Vec<Output>,
+    /// The errands that the audit log has yet to tell of: their first tokens, and their steps in `unsent`.
+    untold: Vec<(Rights, u64, Range<usize>)>,
 }
 
 impl Errands {
@@ -125,6 +131,9 @@ impl Errands {
         let memory = if unanswered > 0 { to.memory } else { 0 };
         self.memory.change(account, 0, memory);
         self.steps.change(account, 0, unanswered);
+        let audited = (unanswered > 0).then(|| to.rights.clone());
+        let sent = self.unsent.len()..self.unsent.len() + unanswered;
+        self.untold.extend(audited.clone().map(|rights| (rights, first_token, sent)));
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
             self.unsent.push(Output::Admin { token, admin: step?, warrant: warrant.clone() });
             self.tokens.insert(token, connection);
@@ -136,6 +145,7 @@ impl Errands {
         self.errands.insert(
             connection,
             Errand {
+                audited,
                 account,
                 warrant,
                 fenced: Vec::new(),
@@ -251,6 +261,13 @@ impl Errands {
         connections: &mut Connections,
         outputs: &mut Vec<Output>,
     ) {
+        for (rights, change, steps) in self.untold.drain(..) {
+            let steps = self.unsent[steps].iter().filter_map(|step| match step {
+                Output::Admin { token, admin, .. } => Some(format!("({}) {}", token - change + 1, audit::describe(image, admin))),
+                _ => None,
+            });
+            rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(steps).join("; ")));
+        }
         outputs.append(&mut self.unsent);
         while let Some(connection) = self.holds.take_due(now.at) {
             self.count_answer(connection);
@@ -285,6 +302,9 @@ impl Errands {
                 if outcome.is_ok() && image.index < errand.index {
                     *outcome = Err(timed_out());
                 }
+            }
+            if let Some(rights) = &errand.audited {
+                rights.audit(|| format!("is told of change {}: {}", errand.first_token, audit::sum_up(&errand.outcomes)));
             }
             let outcomes = Outcomes {
                 steps: errand.outcomes.into_iter(),

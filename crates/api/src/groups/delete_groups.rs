@@ -14,11 +14,17 @@ impl Handler for DeleteGroupsRequest {
         let groups = each_once(self.groups_names);
         let asked = groups.clone();
         let parts = asked.iter().map(|group| Ok((group.as_str(), Question::Delete)));
-        api.groups.ask(call, parts, |_, answers| {
+        let rights = call.to.rights.clone();
+        api.groups.ask(call, parts, move |_, answers| {
             let results = groups.into_iter().zip(answers).map(|(id, answer)| {
                 DeletableGroupResult::default().with_group_id(id).with_error_code(answer.code())
             });
-            DeleteGroupsResponse::default().with_results(results.collect())
+            let results = Vec::from_iter(results);
+            let deleted = Vec::from_iter(results.iter().filter(|it| it.error_code == 0).map(|it| it.group_id.as_str()));
+            if !deleted.is_empty() {
+                rights.audit(|| format!("has deleted the groups {deleted:?}"));
+            }
+            DeleteGroupsResponse::default().with_results(results)
         });
     }
 }

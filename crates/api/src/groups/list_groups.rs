@@ -1,7 +1,7 @@
 //! ListGroups: those that this broker coordinates. Clients ask every broker.
 
 use shoal_groups::{Answer, Kind, PARTITIONS, Summary, home_of};
-use shoal_metadata::{Image, Operation};
+use shoal_metadata::{Image, Operation, ResourceKind};
 use shoal_view::UNLISTED_TAG;
 use shoal_wire::messages::list_groups_response::ListedGroup;
 use shoal_wire::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
@@ -15,7 +15,7 @@ impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let rights = call.to.rights.clone();
         api.groups.list(call, move |image, answers| {
-            let sees_all = rights.on_cluster(image, Operation::Describe).is_ok();
+            let sees_all = rights.may(image, Operation::Describe, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
             let (mut groups, mut covered) = (Vec::new(), 0_u64);
             for answer in answers {
                 // Part of a list would pass for the whole. This is the error on which tools ask again.
@@ -27,7 +27,7 @@ impl Handler for ListGroupsRequest {
                 groups.extend(listed.into_iter().map(|(id, summary)| group(id, summary)));
             }
             groups.retain(|group| {
-                (sees_all || rights.on_group(image, Operation::Describe, &group.group_id).is_ok())
+                (sees_all || rights.may(image, Operation::Describe, ResourceKind::Group, &group.group_id))
                     && passes(&self.states_filter, &group.group_state)
                     && passes(&self.types_filter, &group.group_type)
             });

@@ -1,14 +1,15 @@
 //! SaslHandshake and SaslAuthenticate: how a stranger becomes a caller. It has one try and a few seconds.
 //!
-//! A login lasts only as long as the credential that it was checked against.
+//! A login lasts only as long as the credential that it was checked against, or as its token.
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_auth::scram::{Challenge, Opening};
-use shoal_auth::{Decoys, Hash, Nonces, plain};
+use shoal_auth::{Decoys, Hash, Nonces, oauth, plain};
 use shoal_base::{Moment, Network, Now, Strangers, earliest};
 use shoal_metadata::{Access, Admin, Image};
 use shoal_wire::ErrorCode;
@@ -16,7 +17,9 @@ use shoal_wire::messages::{
     ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
 
-use super::password_checks::{CheckedPassword, PasswordChecks};
+use super::audit::Denials;
+use super::password_checks::{CheckedPassword, Judge, PasswordChecks};
+use super::token_sessions::TokenSessions;
 use super::policy::Claim;
 use super::proof_verdicts::ProofVerdicts;
 use super::{Passwords, Policy, Rights};
@@ -39,10 +42,16 @@ enum Stage {
     Scram(Hash),
     Challenged(Box<Challenge>, Claim),
     Plain,
-    /// Its password is being checked.
-    Checking(Responder, Claim),
+    Bearer,
+    /// Its password or token is being checked.
+    Checking(Responder, Proof),
     /// Its proof has been judged, and it waits for its turn to be told.
-    Judged(Responder, Result<(Claim, String), shoal_auth::Error>),
+    Judged(Responder, Result<(Proof, String), shoal_auth::Error>),
+}
+
+enum Proof {
+    Password(Claim),
+    Token { user: String, expires_unix_ms: i64 },
 }
 
 struct Login {
@@ -60,6 +69,9 @@ pub(crate) struct Logins {
     strangers: Strangers<ConnectionId>,
     /// Of those that have logged in.
     proven: BTreeMap<ConnectionId, Claim>,
+    sessions: TokenSessions,
+    denials: Arc<Denials>,
+    denials_due: Option<Moment>,
     /// As of when those were last looked through.
     access: Access,
     alarms: Alarms,
@@ -91,6 +103,9 @@ impl Logins {
             policy,
             nonces,
             decoys,
+            sessions: TokenSessions::default(),
+            denials: Arc::default(),
+            denials_due: None,
             unfinished,
             strangers,
             proven,
@@ -116,12 +131,13 @@ impl Logins {
         if name.is_none() {
             self.login_of(now, connection, origin);
         }
-        name.map(|name| Rights::new(&self.policy, name, origin.address.ip()))
+        name.map(|name| Rights::new(&self.policy, &self.denials, name, origin.address.ip()))
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
         self.end(connection);
         self.proven.remove(&connection);
+        self.sessions.forget(connection);
     }
 
     /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
@@ -176,6 +192,11 @@ impl Logins {
             self.forget(late);
             connections.hang_up(late, "it did not log in in time");
         }
+        while let Some(expired) = self.sessions.take_expired(now.at) {
+            self.forget(expired);
+            connections.hang_up(expired, "its token has expired");
+        }
+        self.denials_due = self.denials.poll(now.at);
         outputs.extend(self.checks.start_next(now.at).map(Output::CheckPassword));
         while let Some((connection, fits)) = self.checks.next_verdict() {
             if let Some(Stage::Checking(to, claim)) = self.end(connection) {
@@ -191,7 +212,7 @@ impl Logins {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.alarms.next(), self.checks.deadline(), self.proofs.deadline()])
+        earliest([self.alarms.next(), self.checks.deadline(), self.proofs.deadline(), self.sessions.deadline(), self.denials_due])
     }
 
     fn login_of(&mut self, now: Now, connection: ConnectionId, origin: &Origin) -> &mut Login {
@@ -211,38 +232,49 @@ impl Logins {
         Some(stage)
     }
 
+    /// Without the name, which may be a password typed in the wrong place.
+    fn note_failure(&mut self, now: Now, from: std::net::SocketAddr, why: shoal_auth::Error) {
+        self.failures += 1;
+        if now.at >= self.quiet_until {
+            self.quiet_until = now.at + WARN_EVERY;
+            tracing::warn!("client {from} failed to log in: {why} ({} failures so far)", self.failures);
+        }
+    }
+
     /// With what the client has proved, and the last thing to tell it.
     fn conclude(
         &mut self,
         now: Now,
         image: &Image,
         to: Responder,
-        outcome: Result<(Claim, String), shoal_auth::Error>,
+        outcome: Result<(Proof, String), shoal_auth::Error>,
         connections: &mut Connections,
     ) {
         let Some(from) = connections.origin(to.connection).map(|origin| origin.address) else { return };
+        let is_renewal = self.sessions.user_of(to.connection).is_some();
         self.forget(to.connection);
         let still_holds =
             |claim| self.policy.passwords.as_ref().is_some_and(|it| it.still_holds(image, claim));
-        let is_stale = outcome.as_ref().is_ok_and(|(claim, _)| !still_holds(claim));
+        let is_stale = matches!(&outcome, Ok((Proof::Password(claim), _)) if !still_holds(claim));
         match if is_stale { Err(shoal_auth::Error::Wrong) } else { outcome } {
-            Ok((claim, last_word)) => {
-                let rights = Rights::new(&self.policy, &claim.user, from.ip());
-                connections.welcome(to.connection, claim.user.clone(), rights);
+            Ok((proof, last_word)) => {
+                let (Proof::Password(Claim { user, .. }) | Proof::Token { user, .. }) = &proof;
+                if !is_renewal {
+                    let rights = Rights::new(&self.policy, &self.denials, user, from.ip());
+                    connections.welcome(to.connection, user.clone(), rights);
+                }
                 self.strangers.note_proof(from.ip());
-                self.proven.insert(to.connection, claim);
-                connections.respond(to, &saying(last_word));
+                let mut response = saying(last_word);
+                match proof {
+                    Proof::Password(claim) => _ = self.proven.insert(to.connection, claim),
+                    Proof::Token { user, expires_unix_ms } => {
+                        response.session_lifetime_ms = self.sessions.begin(now, to.connection, user, expires_unix_ms);
+                    }
+                }
+                connections.respond(to, &response);
             }
             Err(why) => {
-                self.failures += 1;
-                // Without the name, which may be a password typed in the wrong place.
-                if now.at >= self.quiet_until {
-                    self.quiet_until = now.at + WARN_EVERY;
-                    tracing::warn!(
-                        "client {from} failed to log in: {why} ({} failures so far)",
-                        self.failures
-                    );
-                }
+                self.note_failure(now, from, why);
                 let response =
                     failing(ErrorCode::SaslAuthenticationFailed, format!("Authentication failed: {why}."));
                 connections.respond_and_hang_up(to, &response);
@@ -256,17 +288,18 @@ impl Handler for SaslHandshakeRequest {
         let (logins, connections, connection) = (&mut api.logins, &mut api.connections, to.connection);
         let Some(origin) = connections.origin(connection) else { return };
         let response = SaslHandshakeResponse::default();
+        let is_renewal = logins.sessions.user_of(connection).is_some();
         let may_begin = match logins.unfinished.get(&connection) {
             Some(login) => matches!(login.stage, Stage::Unannounced),
-            None => !connections.has_logged_in(connection),
+            None => is_renewal || !connections.has_logged_in(connection),
         };
         if !may_begin || logins.policy.passwords.is_none() {
             return connections.respond(to, &response.with_error_code(ErrorCode::IllegalSaslState.code()));
         }
         let scram = Hash::ALL.map(|hash| (hash.mechanism(), Stage::Scram(hash)));
-        let offered = Vec::from_iter(
-            scram.into_iter().chain(origin.encrypted.then_some((plain::MECHANISM, Stage::Plain))),
-        );
+        let by_password = scram.into_iter().chain(origin.encrypted.then_some((plain::MECHANISM, Stage::Plain)));
+        let by_token = (origin.encrypted && logins.policy.tokens.is_some()).then_some((oauth::MECHANISM, Stage::Bearer));
+        let offered = Vec::from_iter(by_password.filter(|_| !is_renewal).chain(by_token));
         let response = response.with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect());
         let error = match offered.into_iter().find(|(name, _)| self.mechanism == **name) {
             None => ErrorCode::UnsupportedSaslMechanism,
@@ -321,7 +354,7 @@ impl Handler for SaslAuthenticateRequest {
                         origin.address
                     );
                 }
-                let outcome = challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word));
+                let outcome = challenge.judge(&self.auth_bytes).map(|(_, last_word)| (Proof::Password(claim), last_word));
                 if !logins.proofs.ask(now.at, to.connection, attempt, outcome.is_ok()) {
                     login.stage = Stage::Judged(to, outcome);
                     return;
@@ -337,14 +370,38 @@ impl Handler for SaslAuthenticateRequest {
                         to.connection,
                         origin.address.ip(),
                         passwords,
-                        credential.clone(),
+                        Judge::Credential(credential.clone()),
                         password,
                     );
-                    login.stage = Stage::Checking(to, Claim { user: user.into(), credential });
+                    login.stage = Stage::Checking(to, Proof::Password(Claim { user: user.into(), credential }));
                     return;
                 }
                 Err(why) => Err(why),
             },
+            Stage::Bearer => {
+                let provider = logins.policy.tokens.as_ref().expect("the mechanism was offered");
+                match provider.read(&self.auth_bytes, now.unix_ms) {
+                    // The key may be new, and is now being fetched.
+                    Err(why @ shoal_auth::Error::UnknownKey) => {
+                        let from = origin.address;
+                        logins.note_failure(now, from, why);
+                        return connections.close(to, "its token's key is unknown");
+                    }
+                    Err(why) => Err(why),
+                    Ok(it) if it.user == Passwords::FIRST_ADMIN => {
+                        Err(shoal_auth::Error::Token("names admin, who logs in only with a password"))
+                    }
+                    Ok(it) if logins.sessions.user_of(to.connection).is_some_and(|user| user != it.user) => {
+                        Err(shoal_auth::Error::Impersonation)
+                    }
+                    Ok(oauth::Unchecked { user, expires_unix_ms, token, signer }) => {
+                        let from = origin.address.ip();
+                        logins.checks.ask(now.at, to.connection, from, passwords, Judge::Signer(signer), token);
+                        login.stage = Stage::Checking(to, Proof::Token { user, expires_unix_ms });
+                        return;
+                    }
+                }
+            }
             Stage::Unannounced | Stage::Checking(..) | Stage::Judged(..) => {
                 let response = failing(ErrorCode::IllegalSaslState, "SaslHandshake comes first.".into());
                 return connections.respond_and_hang_up(to, &response);

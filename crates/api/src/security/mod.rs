@@ -4,13 +4,14 @@
 //! Once it has its [`Rights`], every request passes its guard in `guards.rs` before its handler sees it.
 
 mod acls;
-
+pub(crate) mod audit;
 mod guards;
 mod login;
 mod password_checks;
 mod policy;
 mod proof_verdicts;
 mod rights;
+mod token_sessions;
 mod unheard;
 mod users;
 

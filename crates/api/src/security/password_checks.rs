@@ -10,7 +10,8 @@ use std::net::IpAddr;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use shoal_auth::{Credential, Fingerprint, Password};
+use shoal_auth::oauth::Signer;
+use shoal_auth::{Credential, Fingerprint, Hash, Password};
 use shoal_base::{Guessers, Moment, Network};
 
 use super::Passwords;
@@ -23,9 +24,16 @@ const MAX_RECOGNISED: usize = 1 << 16;
 #[derive(Debug)]
 pub struct PasswordCheck {
     connection: ConnectionId,
-    credential: Credential,
+    judge: Judge,
     password: Password,
     fingerprint: Fingerprint,
+}
+
+/// What a password must fit. A token is checked as a password is, and fits the key that signed it.
+#[derive(Debug)]
+pub(super) enum Judge {
+    Credential(Credential),
+    Signer(Signer),
 }
 
 #[derive(Debug)]
@@ -37,7 +45,10 @@ pub struct CheckedPassword {
 
 impl PasswordCheck {
     pub fn run(self) -> CheckedPassword {
-        let fits = self.credential.fits(&self.password);
+        let fits = match &self.judge {
+            Judge::Credential(credential) => credential.fits(&self.password),
+            Judge::Signer(signer) => signer.has_signed(&self.password),
+        };
         CheckedPassword { connection: self.connection, fingerprint: self.fingerprint, fits }
     }
 }
@@ -85,9 +96,13 @@ impl PasswordChecks {
         connection: ConnectionId,
         from: IpAddr,
         passwords: &Passwords,
-        credential: Credential,
+        judge: Judge,
         password: Password,
     ) {
+        let credential = match &judge {
+            Judge::Credential(credential) => credential.clone(),
+            Judge::Signer(signer) => Credential::decoy(Hash::Sha256, signer.digest()),
+        };
         let (network, fingerprint) =
             (Network::of(from), passwords.entropy.fingerprint(&credential, &password));
         let attempt = (network, passwords.entropy.fingerprint(&credential, &Password::new("")));
@@ -98,7 +113,7 @@ impl PasswordChecks {
         }
         self.networks.insert(connection, network);
         self.waiting
-            .insert((network, connection), PasswordCheck { connection, credential, password, fingerprint });
+            .insert((network, connection), PasswordCheck { connection, judge, password, fingerprint });
         self.turns.networks.insert(network);
     }
 

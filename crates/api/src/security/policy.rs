@@ -13,6 +13,8 @@ const MOST_MODELS: usize = 1000;
 pub struct Policy {
     /// Clients may log in with SASL.
     pub passwords: Option<Passwords>,
+    /// And with its tokens.
+    pub tokens: Option<std::sync::Arc<shoal_auth::oauth::Provider>>,
     /// The transport checks clients' certificates.
     pub certificates: bool,
     /// Principals, such as `User:admin`, that no ACL binds.

@@ -8,51 +8,84 @@ use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_wire::ErrorCode;
 
 use super::Policy;
+use super::audit::{self, Denials};
 use crate::topics::{self, TopicKey};
 
-/// `None` is one whom no ACL binds, and for whom every check is one branch.
+/// `None` on a broker that knows nobody, where every check is one branch.
 #[derive(Clone)]
-pub(crate) struct Rights(Option<Arc<Caller>>);
+pub(crate) struct Rights(Option<Arc<Known>>);
+
+struct Known {
+    caller: Caller,
+    is_super_user: bool,
+    denials: Arc<Denials>,
+}
 
 impl Rights {
     pub const UNBOUND: Self = Self(None);
 
-    pub(super) fn new(policy: &Policy, name: &str, host: IpAddr) -> Self {
+    pub(super) fn new(policy: &Policy, denials: &Arc<Denials>, name: &str, host: IpAddr) -> Self {
         let principal = format!("User:{name}");
-        Self((!policy.super_users.contains(&principal)).then(|| Arc::new(Caller { principal, host })))
+        let is_super_user = policy.super_users.contains(&principal);
+        Self(Some(Arc::new(Known { caller: Caller { principal, host }, is_super_user, denials: denials.clone() })))
+    }
+
+    fn bound(&self) -> Option<&Caller> {
+        self.0.as_deref().filter(|it| !it.is_super_user).map(|it| &it.caller)
+    }
+
+    /// Says in the audit log what the caller does.
+    pub fn audit(&self, what: impl FnOnce() -> String) {
+        if let Some(known) = &self.0 {
+            audit::note(&known.caller, what());
+        }
     }
 
     /// For the controller and for groups, which check by themselves.
     pub fn caller(&self) -> Option<Caller> {
-        self.0.as_deref().cloned()
+        self.bound().cloned()
     }
 
     pub fn account(&self) -> Account {
-        self.0.as_deref().map_or(Account::UNBOUND, |bound| Account::of(&bound.principal))
+        self.bound().map_or(Account::UNBOUND, |bound| Account::of(&bound.principal))
     }
 
     pub fn is_unbound(&self) -> bool {
-        self.0.is_none()
+        self.bound().is_none()
     }
 
     /// Whether it is bound by ACLs, and none of them is about it.
     pub fn are_none(&self, image: &Image) -> bool {
-        self.0.as_deref().is_some_and(|bound| !image.access().mentions(&bound.principal))
+        self.bound().is_some_and(|bound| !image.access().mentions(&bound.principal))
     }
 
     pub fn on_cluster(&self, image: &Image, operation: Operation) -> Result<(), ErrorCode> {
-        let allowed = self.may(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
-        allowed.then_some(()).ok_or(ErrorCode::ClusterAuthorizationFailed)
+        let allowed = self.demand(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+        allowed.ok_or(ErrorCode::ClusterAuthorizationFailed)
     }
 
     pub fn on_topic(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
-        let allowed = self.may(image, operation, ResourceKind::Topic, name);
-        allowed.then_some(()).ok_or(ErrorCode::TopicAuthorizationFailed)
+        self.demand(image, operation, ResourceKind::Topic, name).ok_or(ErrorCode::TopicAuthorizationFailed)
     }
 
     pub fn on_group(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
-        let allowed = self.may(image, operation, ResourceKind::Group, name);
-        allowed.then_some(()).ok_or(ErrorCode::GroupAuthorizationFailed)
+        self.demand(image, operation, ResourceKind::Group, name).ok_or(ErrorCode::GroupAuthorizationFailed)
+    }
+
+    /// For an operation that the cluster's ACLs can allow for all topics.
+    pub fn on_cluster_or_topic(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+        match self.may(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME) {
+            true => Ok(()),
+            false => self.on_topic(image, operation, name),
+        }
+    }
+
+    fn demand(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> Option<()> {
+        let Some(denied) = self.0.as_deref().filter(|_| !self.may(image, operation, kind, name)) else {
+            return Some(());
+        };
+        denied.denials.note(&denied.caller, operation, kind, name);
+        None
     }
 
     /// An id that names no topic passes, to be found unknown.
@@ -91,11 +124,11 @@ impl Rights {
     }
 
     pub fn to_create(&self, image: &Image, name: &str) -> Result<(), ErrorCode> {
-        self.on_cluster(image, Operation::Create).or_else(|_| self.on_topic(image, Operation::Create, name))
+        self.on_cluster_or_topic(image, Operation::Create, name)
     }
 
     pub fn writes_somewhere(&self, image: &Image) -> bool {
-        self.0.as_deref().is_none_or(|Caller { principal, host }| {
+        self.bound().is_none_or(|Caller { principal, host }| {
             image.access().allows_some(principal, *host, Operation::Write, ResourceKind::Topic)
         })
     }
@@ -120,9 +153,9 @@ impl Rights {
         self.on_cluster(image, Operation::Describe).map_or(0, all)
     }
 
-    fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
-        self.0
-            .as_deref()
+    /// For what only decides how much is shown, and so is no denial.
+    pub fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
+        self.bound()
             .is_none_or(|it| image.access().allows(&it.principal, it.host, operation, kind, name))
     }
 }

@@ -11,7 +11,7 @@ use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
-use shoal_server::{ClientListener, Config, FloatingIp, Probe, Protocol, Secret, TlsFiles};
+use shoal_server::{ClientListener, Config, FloatingIp, OAuth, Probe, Protocol, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -166,6 +166,24 @@ pub struct Args {
     /// Know clients by passwords. SHOAL_ADMIN_PASSWORD sets that of the first user, admin.
     #[arg(long, help_heading = "Security", env = "SHOAL_SASL")]
     sasl: bool,
+    // Gains logins without passwords in Shoal; no gain was measured. It is off because it needs a provider. Turn it on
+    // where applications get tokens from one. See journal/tokens-and-audit.md.
+    /// Also know clients by this OIDC provider's tokens (OAUTHBEARER). It must equal their `iss`.
+    #[arg(long, help_heading = "Security", env = "SHOAL_OAUTH_ISSUER", value_name = "URL")]
+    #[arg(requires_all = ["sasl", "tls_cert", "oauth_audience"], value_parser = trimmed)]
+    oauth_issuer: Option<String>,
+    /// What their `aud` must hold.
+    #[arg(long, help_heading = "Security", env = "SHOAL_OAUTH_AUDIENCE", value_name = "NAME")]
+    #[arg(requires = "oauth_issuer", value_parser = trimmed)]
+    oauth_audience: Option<String>,
+    /// The provider's JSON Web Key Set [default: the one that the issuer names]
+    #[arg(long, help_heading = "Security", env = "SHOAL_OAUTH_KEYS", value_name = "URL|FILE")]
+    #[arg(requires = "oauth_issuer", value_parser = trimmed)]
+    oauth_keys: Option<String>,
+    /// The claim that names the user.
+    #[arg(long, help_heading = "Security", env = "SHOAL_OAUTH_USER_CLAIM", value_name = "NAME")]
+    #[arg(default_value = "sub", value_parser = trimmed)]
+    oauth_user_claim: String,
     // Gains a way to unlock a cluster; no gain was measured. It is off because one broker that checks nobody
     // opens the whole cluster. Turn it on only to take logins away on purpose. See
     // journal/bug-one-open-broker.md.
@@ -210,6 +228,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         take_over: args.take_over,
         secret: secret(),
         sasl: args.sasl,
+        oauth: args.oauth_issuer.zip(args.oauth_audience).map(|(issuer, audience)| OAuth {
+            provider: shoal_auth::oauth::Provider::new(issuer, audience, args.oauth_user_claim).into(),
+            keys: args.oauth_keys,
+        }),
         lets_everyone_in: args.let_everyone_in,
         admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
         super_users: args.super_users,
@@ -286,6 +308,10 @@ fn secret_in(variable: &str) -> Option<Secret> {
         tracing::warn!("{variable} is short enough to guess; make one with `openssl rand -hex 16`");
     }
     Some(Secret::new(words.as_encoded_bytes()))
+}
+
+fn trimmed(text: &str) -> Result<String, &'static str> {
+    Some(text.trim().to_owned()).filter(|it| !it.is_empty()).ok_or("it is empty")
 }
 
 fn listener(text: &str) -> Result<ClientListener, &'static str> {

@@ -33,7 +33,7 @@ use crate::print::Format;
 #[derive(Subcommand)]
 pub enum Command {
     /// Run one broker
-    Broker(broker::Args),
+    Broker(Box<broker::Args>),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
     /// Let a cluster go on whose data folders were all restored from backups, or moved
@@ -96,7 +96,7 @@ pub struct Family<Action: Subcommand> {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Broker(args) => broker::run(args),
+            Self::Broker(args) => broker::run(*args),
             Self::Init(args) => init::run(args),
             Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),

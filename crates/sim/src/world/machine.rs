@@ -220,6 +220,7 @@ impl World {
     fn policy_with_logins(&mut self) -> Policy {
         let entropy = Entropy(std::array::from_fn(|_| self.dice.seed() as u8));
         Policy {
+            tokens: None,
             passwords: Some(Passwords::new(entropy, None)),
             certificates: true,
             super_users: HONEST_USERS.map(|user| format!("User:{user}")).into(),

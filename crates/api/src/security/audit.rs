@@ -1,0 +1,127 @@
+//! The audit log: lines of the broker's own log that say who asked for a change, how that ended, and who was denied what.
+//! Whatever a client has chosen is quoted and escaped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use shoal_base::{Moment, PartitionId, TopicId};
+use shoal_metadata::{Admin, Caller, Image, Operation, ResourceKind};
+
+use crate::failure::Failure;
+
+const WINDOW: Duration = Duration::from_secs(60);
+/// Of one user, in one window. The rest are counted.
+const MOST_DENIALS_TOLD: usize = 20;
+const LONGEST_NAME: usize = 256;
+
+pub(crate) fn note(Caller { principal, host }: &Caller, what: impl Display) {
+    tracing::info!("audit: {principal:?} at {host} {what}");
+}
+
+/// Clients retry what they are denied, and one request can name thousands of topics.
+#[derive(Default)]
+pub(crate) struct Denials(Mutex<Window>);
+
+#[derive(Default)]
+struct Window {
+    ends: Option<Moment>,
+    users: BTreeMap<String, Denied>,
+}
+
+#[derive(Default)]
+struct Denied {
+    told: BTreeSet<String>,
+    untold: u64,
+}
+
+impl Denials {
+    pub fn note(&self, caller: &Caller, operation: Operation, kind: ResourceKind, name: &str) {
+        let mut window = self.0.lock().expect("nobody panics with the lock");
+        let denied = window.users.entry(caller.principal.clone()).or_default();
+        if denied.told.len() < MOST_DENIALS_TOLD
+            && let name = &name[..name.floor_char_boundary(LONGEST_NAME)]
+            && let what = format!("is denied {operation:?} on {kind:?} {name:?}")
+            && !denied.told.contains(&what)
+        {
+            note(caller, &what);
+            denied.told.insert(what);
+        } else {
+            denied.untold += 1;
+        }
+    }
+
+    /// Returns when to call it again at the latest.
+    pub fn poll(&self, now: Moment) -> Option<Moment> {
+        let mut window = self.0.lock().expect("nobody panics with the lock");
+        if !window.users.is_empty() && *window.ends.get_or_insert(now + WINDOW) <= now {
+            for (principal, Denied { untold, .. }) in std::mem::take(&mut *window).users {
+                if untold > 0 {
+                    tracing::info!("audit: {principal:?} was denied {untold} more times in the last minute");
+                }
+            }
+        }
+        window.ends
+    }
+}
+
+/// What follows "asks to".
+pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
+    let topic = |id: &TopicId| image.topic(*id).map_or("a deleted topic".into(), |it| format!("topic {:?}", it.name));
+    let partition = |id: &PartitionId| format!("partition {} of {}", id.index, topic(&id.topic));
+    let settings = |changes: &BTreeMap<String, Option<String>>, replace: bool| {
+        let changes = changes.iter().map(|(name, value)| match value {
+            Some(value) => format!("{name:?}={value:?}"),
+            None => format!("{name:?} unset"),
+        });
+        Vec::from_iter(changes.chain(replace.then(|| "all others unset".into()))).join(", ")
+    };
+    match admin {
+        Admin::CreateTopic { name, config, .. } => format!("create topic {name:?} with {config:?}"),
+        Admin::DeleteTopic(id) => format!("delete {}", topic(id)),
+        Admin::AddPartitions { topic: id, total, .. } => format!("grow {} to {total} partitions", topic(id)),
+        Admin::ConfigureTopic { topic: id, changes, replace } => {
+            format!("configure {} with {}", topic(id), settings(changes, *replace))
+        }
+        Admin::EditTopicLists { topic: id, changes, edits } => {
+            format!("configure {} with {edits:?} {}", topic(id), settings(changes, false))
+        }
+        Admin::ConfigureCluster { changes, replace } => {
+            format!("configure the cluster with {}", settings(changes, *replace))
+        }
+        Admin::DeleteRecords { partition: id, floor, .. } => {
+            format!("delete the records before {} in {}", floor.offset, partition(id))
+        }
+        Admin::Reassign { partition: id, replicas: Some(to) } => {
+            format!("move {} to {}", partition(id), shoal_metadata::words::brokers(to))
+        }
+        Admin::Reassign { partition: id, replicas: None } => format!("stop moving {}", partition(id)),
+        Admin::ElectPreferred(id) => format!("elect the preferred leader of {}", partition(id)),
+        Admin::ElectUnvouched(id, _) => format!("force a leader on {}", partition(id)),
+        Admin::Drain { broker, cancel: false } => format!("drain broker {broker}"),
+        Admin::Drain { broker, cancel: true } => format!("stop draining broker {broker}"),
+        Admin::Gone { broker, .. } => format!("go on without broker {broker}"),
+        Admin::Rehearse(admin) => format!("only check whether it could {}", describe(image, admin)),
+        Admin::SetCredential { user, hash, credential } => {
+            let verb = if credential.is_some() { "set" } else { "delete" };
+            format!("{verb} the {} password of {user:?}", hash.mechanism())
+        }
+        Admin::CreateAcl(acl) => format!("add {acl:?}"),
+        Admin::DeleteAcls(filter) => format!("remove the ACLs of {filter:?}"),
+        Admin::ChangeQuotas { entity, changes } => format!("give {entity:?} the quotas {changes:?}"),
+        Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
+        Admin::RetireAddress(ip) => format!("retire the address {ip}"),
+        Admin::RaiseVersion(version) => format!("raise the cluster version to {version}"),
+    }
+}
+
+/// The steps are numbered from 1.
+pub(crate) fn sum_up(outcomes: &[Result<(), Failure>]) -> String {
+    let failures = (1..).zip(outcomes).filter_map(|(step, it)| Some(format!("({step}) {:?}", it.as_ref().err()?.code)));
+    match Vec::from_iter(failures) {
+        failures if failures.is_empty() => "done".into(),
+        failures if failures.len() == outcomes.len() => failures.join("; "),
+        failures => format!("done, but for {}", failures.join("; ")),
+    }
+}
