@@ -4,6 +4,7 @@ import time
 
 from quorums import put
 from rig import FAULT, batch, case, until
+from running_time import await_date
 
 
 @case
@@ -14,7 +15,7 @@ def dispute_and_restart_end_doubt_of_leap(cluster):
     assert put(cluster, "t", batch(b"k", b"v", 100))
     set_clocks = lambda apart: [cluster.harm(broker, clock_s=4000 + apart * broker) for broker in (1, 2, 3)]
     set_clocks(0)
-    time.sleep(8)  # until they agree on it
+    await_date(cluster, 4000)
     time.sleep(4), set_clocks(10), time.sleep(12)
     FAULT and (cluster.stop(1), cluster.start(1))
     time.sleep(4), set_clocks(0)

@@ -1,6 +1,6 @@
 """Founding a cluster, growing it from one broker, and starting it from copies of its folders."""
 
-from quorums import cli_at, put, start
+from quorums import cli_at, put, start, voters
 from rig import FAULT, batch, case, host, hundred_records, lost, sh, until
 
 
@@ -88,3 +88,35 @@ def drill_stays_apart(cluster):
     FAULT and cluster.start(3)
     assert cli_at(cluster, 1, "status --wait 19 --expect 3").returncode == 0
     assert len(cli_at(cluster, 1, "consume t").stdout.splitlines()) == 110
+
+
+@case
+def newcomer_is_taken_for_a_copy(cluster):
+    """Brokers join through a second address of a member, or through the fourth of their list. One has the cluster's id
+    pinned, and one later moves to another address."""
+    cluster.size, seeds = 3, ",".join(f"{host(seed)}:{9100 + seed}" for seed in (1, 2, 3))
+    for seed, address in enumerate(seeds.split(","), 1):
+        start(cluster, seed, peer_listen=f"0.0.0.0:{9100 + seed}", peer_advertise=address, join=seeds)
+    founded = cluster.found(seeds).stdout.split()[-1].rstrip(".")
+    alias, fourth = ("127.0.0.1:9101", f"127.0.0.1:1,127.0.0.1:2,127.0.0.1:3,{host(2)}:9102") if FAULT else 2 * [seeds]
+    start(cluster, 4, join=alias), start(cluster, 5, join=fourth), start(cluster, 6, join=alias, cluster_id=founded)
+    cluster.size = 6
+    if not cluster.healthy(15):
+        return f"of the newcomers, these have joined: {[it for it in (4, 5, 6) if cluster.http(it, '/readyz')]}"
+    cluster.stop(4), start(cluster, 7, id=4, data_dir=cluster.data(4), join=alias)
+    return not cluster.healthy(15) and "the broker that has moved is not heard"
+
+
+@case
+def adopt_asks_no_voter(cluster):
+    """Every folder is a copy, and the command is given only a broker without a vote."""
+    cluster.grow(5)
+    assert until(20, lambda: len(voters(cluster, 1)) == 5)
+    cluster.grow(6), cluster.end(*cluster.running)
+    for broker in range(1, 7):
+        sh(f"cd {cluster.folder} && mv {broker} {broker}.original && cp -a {broker}.original {broker}")
+        cluster.start(broker)
+    adopted = cluster.tell_seeds("adopt --wait 8", f"{host(6 if FAULT else 5)}:9093")
+    if adopted.returncode == 0:
+        return not until(15, cluster.controller) and f"there is no controller, after: {adopted.stdout}"
+    return "`shoal status` at a voter" not in adopted.stderr and adopted.stderr

@@ -12,7 +12,7 @@ from rig import FAULT, case, host, put_back, sh, until
 
 
 @case
-def grown_twice_has_one_epoch(cluster):
+def grown_twice_has_one_epoch(cluster, by_command=False):
     """A topic gains a partition after a backup. Four brokers of five are put back, and it gains that one again."""
     everyone = range(1, 6)
     settings = {"bootstrap.servers": f"{host(1)}:9092,{host(2)}:9092", "log_level": 0}
@@ -28,7 +28,7 @@ def grown_twice_has_one_epoch(cluster):
 
     cluster.grow(5), time.sleep(3), place(cluster, "t", [1, 2, 5])
     cluster.cli("settings set auto.leader.rebalance.enable=false")
-    cluster.go_unattended()
+    by_command or cluster.go_unattended()
     time.sleep(2), cluster.end(*everyone)
     restored = everyone[:-1] if FAULT else everyone
     [sh(f"cp -a {cluster.data(b)} {cluster.folder}/{b}.snapshot") for b in restored]
@@ -38,6 +38,7 @@ def grown_twice_has_one_epoch(cluster):
     time.sleep(2), cluster.end(*everyone)
     [put_back(cluster.data(b), cluster.folder / f"{b}.snapshot") for b in restored]
     [cluster.start(b) for b in everyone[:-1]]
+    by_command and cluster.go_on_without(5)
     time.sleep(12), grow_and_write("new")
     cluster.start(5), look_through(cluster, 1), time.sleep(15), cluster.cli("losses acknowledge")
     if not cluster.healthy(3):  # the runbook: "Stop it, move its `metadata` folder away, and start it again"
@@ -51,6 +52,12 @@ def grown_twice_has_one_epoch(cluster):
         return f"the cluster is Healthy, and {before} has turned into {after}"
     is_kept = any((cluster.data(5) / "logs").glob("*t-1.0-100.committed"))
     return FAULT and not is_kept and "the records of the lost history were not set aside"
+
+
+@case
+def grown_twice_has_one_epoch_by_command(cluster):
+    """The same under the defaults, with `shoal gone`."""
+    return grown_twice_has_one_epoch(cluster, by_command=True)
 
 
 @case

@@ -3,6 +3,7 @@ import os
 import time
 
 from rig import FAULT, batch, case, until
+from running_time import await_date
 
 
 @case
@@ -16,7 +17,7 @@ def leap_back_is_believed_later(cluster):
     for broker in (1, 2, 3):
         cluster.harm(broker, clock_s=-behind_s)
     leapt = time.time()
-    time.sleep(8)  # until they agree on it
+    await_date(cluster, -behind_s)
     assert cluster.write("right", batch(b"k", b"v"))
     if FAULT:
         time.sleep(max(0, leapt + behind_s - 3605 + 15 - time.time()))
@@ -42,7 +43,7 @@ def restart_ends_doubt_of_leap_back(cluster):
     time.sleep(3)
     set_clocks = lambda seconds: [cluster.harm(broker, clock_s=seconds) for broker in (1, 2, 3)]
     set_clocks(-behind_s)
-    time.sleep(8)  # until they agree on it
+    await_date(cluster, -behind_s)
     time.sleep(0 if outage_s else behind_s - 3590)
     passed_s = outage_s if FAULT else 0
     if passed_s:

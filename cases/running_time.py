@@ -1,11 +1,26 @@
 """Only running time permits deletion."""
 
+import struct
 import time
 
 from quorums import put
-from rig import FAULT, batch, case, until
+from rig import FAULT, about, ask, batch, case, until
 
 DAY = 86_400
+
+
+def await_date(cluster, clock_s):
+    """Until the brokers go by a date that is so far ahead. Otherwise a case might pass before its fault had begun."""
+    cluster.create("date", "--partitions 1 --set message.timestamp.type=LogAppendTime")
+
+    def is_stamped_so():
+        records = batch(b"k", b"v")
+        body = struct.pack(">hhi", -1, -1, 5000) + about("date", struct.pack(">i", len(records)) + records)
+        error, _, stamp_ms = ask(cluster.leader("date"), 0, 3, body).partition("hqq")
+        return not error and abs(stamp_ms / 1000 - time.time() - clock_s) < 30
+
+    time.sleep(7)
+    assert until(22, is_stamped_so), "the leap was not noticed"
 
 
 @case

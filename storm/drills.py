@@ -15,8 +15,8 @@ from rig import host, put_back, sh, until
 from talk import in_sync, note, now, producer_id
 
 DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "two_old_disks_first",
-          "rack_does_not_return", "forced_past_blank", "forced_past_old", "take_over"]
-BEYOND = ["two_old_disks_first", "melee"]  # only if asked for, so that a seed keeps its draws
+          "rack_does_not_return", "gone_past_blank", "forced_past_blank", "forced_past_old", "take_over"]
+BEYOND = ["melee"]  # only if asked for, so that a seed keeps its draws
 
 
 class Drills:
@@ -57,9 +57,8 @@ class Drills:
         assert until(60, lambda: self.operator.well() and in_sync(self.cluster.controller())), "not every copy is in sync"
         self.cluster.end(*self.brokers)
 
-    def restart_to_take_over(self, heir):
-        assert (term := until(30, lambda: re.search(r"--take-over (\d+)", self.ask(heir, "status")))), "status names no term"
-        self.cluster.flags[heir] = f"--take-over {term[1]}"
+    def restart_to_take_over(self, heir, term):
+        self.cluster.flags[heir] = f"--take-over {term}"
         self.cluster.stop(heir), self.cluster.start(heir)
         assert until(60, self.cluster.controller), "the survivor did not take over"
         until(15, lambda: self.offline(heir)), self.cluster.flags.clear()
@@ -73,19 +72,25 @@ class Drills:
         assert "goes on without" in self.ask(survivor, f"{named[1]} --yes"), "the command failed"
         return gone
 
-    def racks_for_forcing(self) -> list[list[int]]:
-        """The first has the most brokers without a vote, whose partitions still wait once its voters are gone."""
-        assert (voters := until(10, lambda: self.operator.status(1)["voters"])), "status names no voters"
-        return sorted(self.racks(), key=lambda rack: -len(set(rack) - set(voters)))
+    def give_up(self, survivors: list[int], dead: list[int]) -> Iterator[str | bool]:
+        """The survivors wait until they are told, and the dead then rejoin without an alarm."""
+        self.start(survivors), time.sleep(12)
+        yield bool(until(1, self.cluster.controller)) and "restarted voters outvoted the absent"
+        if self.say_gone(survivors[0], dead) != dead and until(10, lambda: self.operator.status(survivors[0])["awaited"]):
+            time.sleep(3), self.say_gone(survivors[0], dead)
+        yield not until(15, lambda: self.offline(survivors[0]) == 0) and "partitions have no leader after the command"
+        time.sleep(4), self.start(dead)
+        yield not until(90, self.operator.well) and "it is not healthy once the rack has returned"
 
     def force(self, survivors, dead):
-        self.start(survivors), time.sleep(10)
-        gone = self.say_gone(survivors[0], dead)
+        self.start(survivors)
+        if not until(10, self.cluster.controller):  # Voters that have restarted wait for the rest.
+            voters = until(10, lambda: self.operator.status(survivors[0])["voters"]) or []
+            heir = min(survivors, key=lambda broker: broker not in voters)
+            self.restart_to_take_over(heir, int(self.cluster.metrics(heir)["cluster_term"]))
         offline = lambda: self.offline(survivors[0])
         until(20, offline), time.sleep(6)
-        if not (waiting := offline()):
-            yield gone != dead and "no partition waited for an override"
-            return
+        yield not (waiting := offline()) and "no partition waited for an override"
         self.ask(survivors[0], "force-leader", "no\n"), time.sleep(1)
         yield waiting and offline() == 0 and "leaders were forced although nobody said yes"
         self.ask(survivors[0], "force-leader --yes")
@@ -202,31 +207,27 @@ class Drills:
         return self.two_old_disks(late=12)
 
     def rack_does_not_return(self) -> Iterator[str | bool]:
-        """After a blackout one rack stays down. The others wait until they are told, and it rejoins without an alarm."""
+        """After a blackout one rack stays down."""
         dead, *others = self.racks()
-        survivors = sum(others, [])
         with self.operator.busy:
             self.blackout_in_sync()
-            self.start(survivors), time.sleep(12)
-            yield bool(until(1, self.cluster.controller)) and "restarted voters outvoted the absent"
-            if self.say_gone(survivors[0], dead) != dead and until(10, lambda: self.operator.status(survivors[0])["awaited"]):
-                time.sleep(3), self.say_gone(survivors[0], dead)
-            yield not until(15, lambda: self.offline(survivors[0]) == 0) and "partitions have no leader after the command"
-            time.sleep(4), self.start(dead)
-            yield not until(90, self.operator.well) and "it is not healthy once the rack has returned"
+            yield from self.give_up(sum(others, []), dead)
 
-    def forced_past_blank(self):
+    def gone_past_blank(self) -> Iterator[str | bool]:
+        yield from self.forced_past_blank(self.give_up)
+
+    def forced_past_blank(self, go_on=None):
         """After a blackout one rack stays dead, and another has lost its logs. The third has everything."""
-        dead, blank, good = self.racks_for_forcing()
+        dead, blank, good = self.racks()
         with self.operator.busy:
             self.blackout_in_sync()
             for broker in blank:
                 shutil.rmtree(self.cluster.data(broker) / "logs")
-            yield from self.force(good + blank, dead)
+            yield from (go_on or self.force)(good + blank, dead)
 
     def forced_past_old(self):
         """One rack stays dead, and another has logs from a backup. The third had stopped just before, and has everything."""
-        dead, old, good = self.racks_for_forcing()
+        dead, old, good = self.racks()
         with self.operator.busy:
             copies = self.back_up(old, "logs")
             with self.clients_held():
@@ -252,6 +253,7 @@ class Drills:
                     self.operator.set("retention", "trimmed", "retention.ms", mark), time.sleep(1)
                 self.cluster.end(*self.cluster.running)
             self.start(survivors)
-            self.restart_to_take_over(heir), time.sleep(6)
+            assert (term := until(30, lambda: re.search(r"--take-over (\d+)", self.ask(heir, "status")))), "status names no term"
+            self.restart_to_take_over(heir, term[1]), time.sleep(6)
             self.ask(heir, "force-leader --yes"), time.sleep(3)
             yield self.after_an_override(lost)

@@ -113,7 +113,13 @@ pub fn next_step_of_adopt(reports: &[Report], has_all: bool, copies: Copies) -> 
             ))),
             None => Step::Tell(run, Instruction::Adopt(run, copies)),
         },
-        (&[cluster], None) => Step::Done(cluster),
+        (&[cluster], None) if reports.iter().any(|it| matches!(it.situation, Situation::Member(_))) => {
+            Step::Done(cluster)
+        }
+        ([_], None) => Step::Wait(Some(
+            "none of these brokers has a controller or a voter's folder; `shoal status` at a voter gives the whole command"
+                .to_owned(),
+        )),
         (several, _) => refusal_of(several),
     }
 }

@@ -20,6 +20,8 @@ pub struct Quorum {
     blank: Image,
     /// What this machine's memory held at the start.
     last_decision: Option<(ClusterId, Position)>,
+    /// The first member that this run has heard.
+    introducer: Option<SocketAddr>,
     /// Of the last poll.
     now: Moment,
     /// When the last poll wanted the next.
@@ -57,6 +59,7 @@ impl Quorum {
             stage,
             blank,
             last_decision,
+            introducer: None,
             now: now.at,
             next_poll: None,
             has_input: true,
@@ -219,17 +222,21 @@ impl Quorum {
         self.has_input = true;
     }
 
-    pub fn site(&self) -> Site {
-        Site::of(&self.config)
+    pub fn site(&self, message: Option<&Message>) -> Site {
+        Site::of(&self.config, self.introducer, message)
     }
 
-    /// Whether the sender is of a copy of our cluster that runs elsewhere. Nothing that it says may be heard.
-    pub fn is_of_another_site(&self, from: Sender, cluster: Option<ClusterId>, site: Site) -> bool {
-        let ours = self.cluster().or(self.config.pinned).or(self.config.logs_of);
+    /// Whether to hear this sender. Not if it is of a copy of our cluster that runs elsewhere.
+    pub fn admit(&mut self, from: Sender, cluster: Option<ClusterId>, site: Site) -> bool {
+        if cluster.is_none() || cluster != self.cluster().or(self.config.pinned).or(self.config.logs_of) {
+            return true;
+        }
         let contacts = self.member().map_or(&[][..], |member| &member.consensus.writer.identity().contacts);
-        cluster.is_some()
-            && cluster == ours
-            && !site.is_ours(from, &self.config, self.member().map(|member| &member.state), contacts)
+        let is_ours = site.is_ours(from, &self.config, self.member().map(|member| &member.state), contacts);
+        if is_ours && from.id != self.config.me.id {
+            self.introducer.get_or_insert(from.address);
+        }
+        is_ours
     }
 
     /// If the join list has host names, this comes before the first poll, and again whenever one of them changes.

@@ -9,16 +9,37 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use shoal_base::Sender;
 
-use crate::Config;
+use crate::message::Body;
 use crate::state::State;
+use crate::{Config, Message};
 
-/// The first addresses of a broker's join list, which go with all that it sends.
+/// Where a broker's join list leads. It goes with all that the broker sends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Site([Option<SocketAddr>; 3]);
+pub struct Site {
+    /// The first of the list.
+    seeds: [Option<SocketAddr>; 3],
+    /// The first member that this run has heard, unless that is one of those. A list may name it by an address that
+    /// nobody else knows, such as a load balancer's, or only further down.
+    introducer: Option<SocketAddr>,
+    call: Option<Call>,
+}
+
+/// The exchange in which a broker first hears a member.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Call {
+    ToJoinAddress,
+    AnsweredAt(SocketAddr),
+}
 
 impl Site {
-    pub(crate) fn of(config: &Config) -> Self {
-        Self(std::array::from_fn(|place| config.join.get(place).copied()))
+    pub(crate) fn of(config: &Config, introducer: Option<SocketAddr>, message: Option<&Message>) -> Self {
+        let seeds = std::array::from_fn(|place| config.join.get(place).copied());
+        let call = message.and_then(|message| match message.body {
+            Body::Call { dialed, .. } if config.join.contains(&dialed) => Some(Call::ToJoinAddress),
+            Body::Founded { dialed, .. } => Some(Call::AnsweredAt(dialed)),
+            _ => None,
+        });
+        Self { seeds, introducer: introducer.filter(|_| !seeds.contains(&introducer)), call }
     }
 
     /// Whether its sender belongs with the broker that has this `config`, `state` and `contacts`.
@@ -29,12 +50,18 @@ impl Site {
         state: Option<&State>,
         contacts: &[SocketAddr],
     ) -> bool {
-        if state.is_some_and(|state| state.address_of(from.id) == Some(from.address)) {
+        let is_by_join_address = self.call.is_some_and(|call| match call {
+            Call::ToJoinAddress => true,
+            Call::AnsweredAt(dialed) => config.join.contains(&dialed),
+        });
+        if is_by_join_address || state.is_some_and(|state| state.address_of(from.id) == Some(from.address)) {
             return true;
         }
         let registered =
             state.iter().flat_map(|it| it.image.brokers()).map(|it| &it.registration.peer_address);
         let mut ours = config.join.iter().chain([&config.me.address]).chain(contacts).chain(registered);
-        ours.any(|&address| address == from.address || self.0.contains(&Some(address)))
+        ours.any(|&address| {
+            address == from.address || self.seeds.contains(&Some(address)) || self.introducer == Some(address)
+        })
     }
 }

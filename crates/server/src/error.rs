@@ -19,6 +19,8 @@ pub enum Error {
     Port { flag: &'static str, address: SocketAddr, why: io::Error },
     #[error("{0} is not an address that others can connect to; give {1} the one that they should use")]
     Unreachable(SocketAddr, &'static str),
+    #[error("clients cannot connect to {0}; advertise the host and the port that they should use")]
+    BadlyAdvertised(String),
     #[error("without a secret a broker takes peers only on loopback; set SHOAL_CLUSTER_SECRET to use {0}")]
     NoSecret(SocketAddr),
     #[error(

@@ -1,6 +1,7 @@
 //! The ways in for clients. Each listener has its own address and security, and its clients are told the other
 //! brokers' listeners of the same name.
 
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use shoal_metadata::Endpoint;
@@ -74,6 +75,11 @@ impl ClientListener {
         if self.advertise.is_none() && address.ip().is_unspecified() {
             let remedy = if self.name.is_some() { "that --listener an @HOST:PORT," } else { "--advertise" };
             return Err(Error::Unreachable(address, remedy));
+        }
+        if let Some(Endpoint { host, port }) = &self.advertise
+            && (*port == 0 || host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified()))
+        {
+            return Err(Error::BadlyAdvertised(format!("{host}:{port}")));
         }
         let port = Port::bind(address).map_err(Error::port(terms.flag(), address))?;
         match (config.sasl || config.takes_certificates(), terms.demands_identity, tls) {

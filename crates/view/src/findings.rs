@@ -155,6 +155,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
             match only_awaits {
                 true => "They can be neither written nor read meanwhile.",
+                false if crate::Leaderless::holders(from.image, id).all(|it| from.image.is_live(it)) => {
+                    "Every broker with a copy is up. If this lasts, `shoal force-leader` shows what going on would lose."
+                }
                 false => {
                     "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost."
                 }

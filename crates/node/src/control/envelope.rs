@@ -65,14 +65,9 @@ pub struct Errand {
 }
 
 impl ControlPlane {
-    pub(super) fn seal(&self, body: &impl Serialize) -> Bytes {
+    pub(super) fn seal(&self, site: Site, body: &impl Serialize) -> Bytes {
         encode(&(
-            Envelope {
-                version: self.image().version,
-                cluster: self.cluster(),
-                from: self.me,
-                site: self.quorum.site(),
-            },
+            Envelope { version: self.image().version, cluster: self.cluster(), from: self.me, site },
             body,
         ))
         .into()
@@ -90,7 +85,7 @@ impl ControlPlane {
     pub(super) fn open<T: DeserializeOwned>(&mut self, mut bytes: &[u8]) -> Option<(Envelope, T)> {
         static TOLD: Once = Once::new();
         let envelope: Envelope = decode_next(&mut bytes).ok()?;
-        if self.quorum.is_of_another_site(envelope.from, envelope.cluster, envelope.site) {
+        if !self.quorum.admit(envelope.from, envelope.cluster, envelope.site) {
             self.tell_of_copy(envelope.from);
             return None;
         }

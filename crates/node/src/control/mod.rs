@@ -302,8 +302,12 @@ impl ControlPlane {
             match output {
                 quorum::Output::Send { to, message } => {
                     last.take_if(|(sent, _)| *sent != message);
-                    let (_, sealed) =
-                        last.get_or_insert_with(|| (message.clone(), self.seal(&Letter::Quorum(message))));
+                    let (_, sealed) = last.get_or_insert_with(|| {
+                        (
+                            message.clone(),
+                            self.seal(self.quorum.site(Some(&message)), &Letter::Quorum(message)),
+                        )
+                    });
                     self.outputs.push(ControlOutput::Message(to, sealed.clone()));
                 }
                 quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
@@ -370,7 +374,8 @@ impl ControlPlane {
                     self.post(to, &Letter::Datagram(message))
                 }
                 membership::Output::Send { to, message, way: Way::Udp } => {
-                    self.outputs.push(ControlOutput::Datagram(to, self.seal(&message)));
+                    self.outputs
+                        .push(ControlOutput::Datagram(to, self.seal(self.quorum.site(None), &message)));
                 }
                 membership::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 membership::Output::Lost(broker) => {
@@ -518,7 +523,7 @@ impl ControlPlane {
     }
 
     fn post(&mut self, to: SocketAddr, letter: &Letter) {
-        self.outputs.push(ControlOutput::Message(to, self.seal(letter)));
+        self.outputs.push(ControlOutput::Message(to, self.seal(self.quorum.site(None), letter)));
     }
 }
 

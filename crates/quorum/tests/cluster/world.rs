@@ -333,8 +333,7 @@ impl World {
         let wait = machine.paused_until.max(disk_wait.unwrap_or_default()) - now.at;
         match event {
             _ if !wait.is_zero() => return self.schedule(wait, n, event),
-            Event::Message(from, cluster, site, _)
-                if process.quorum.is_of_another_site(from, cluster, site) => {}
+            Event::Message(from, cluster, site, _) if !process.quorum.admit(from, cluster, site) => {}
             Event::Message(from, cluster, _, bytes) => match decode(&bytes) {
                 Ok(message) => process.quorum.handle_message(now, from, cluster, message),
                 Err(_) => assert!(self.garbling > 0.0),
@@ -355,7 +354,7 @@ impl World {
         let (now, mut outputs) = (self.time(), Vec::new());
         let process = self.machines[n].process.as_mut().unwrap();
         let controller = process.poll(now, &mut outputs);
-        let (me, cluster, site) = (process.me, process.quorum.cluster(), process.quorum.site());
+        let (me, cluster) = (process.me, process.quorum.cluster());
         let is_checked = self.garbling == 0.0 && !self.may_fork;
         if process.quorum.take_delta().is_some() && is_checked {
             self.ledger.check_image(me.id, process.quorum.image());
@@ -373,7 +372,7 @@ impl World {
         for output in outputs {
             match output {
                 Output::Send { to, message } => {
-                    let mut bytes = encode(&message);
+                    let (site, mut bytes) = (self.quorum(n).site(Some(&message)), encode(&message));
                     if self.rng.random_bool(self.garbling) {
                         let place = self.rng.random_range(0..bytes.len());
                         bytes[place] = self.rng.random_range(0..=255) >> self.rng.random_range(0..8);

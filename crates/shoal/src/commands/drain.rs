@@ -99,7 +99,8 @@ fn why_stranded(id: i32, partitions: &[String]) -> String {
     let named = partitions[..partitions.len().min(MOST_NAMED)].join(", ");
     format!(
         "broker {id} is down, and what is left on it cannot be moved, since no broker leads {} ({named}{}). Start the brokers \
-         that `shoal status` names. If their disks are gone for good, see `shoal force-leader`, or delete those topics. \
+         that `shoal status` names. If their disks are gone for good, it says whether `shoal gone` will do or \
+         `shoal force-leader` is needed. Or delete those topics. \
          The drain then goes on by itself",
         count(partitions.len(), "partition"),
         if partitions.len() > MOST_NAMED { " and more" } else { "" },

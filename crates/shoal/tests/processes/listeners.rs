@@ -94,6 +94,9 @@ fn a_wrong_listener_is_refused_with_its_cause() {
         (format!("a=PLAINTEXT://{listen}"), "a port of its own"),
         (format!("a=PLAINTEXT://{peer}"), "a port of its own"),
         ("a=PLAINTEXT://0.0.0.0:1".into(), "@HOST:PORT"),
+        (format!("a=PLAINTEXT://{other}@0.0.0.0:1"), "clients cannot connect to 0.0.0.0:1"),
+        (format!("a=PLAINTEXT://{other}@[::]:1"), "clients cannot connect"),
+        (format!("a=PLAINTEXT://{other}@broker7:0"), "clients cannot connect to broker7:0"),
     ] {
         let folder = Folder::new();
         let mut broker =
