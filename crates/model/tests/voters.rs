@@ -11,6 +11,7 @@ const THREE: Voters = Voters {
     entries: 2,
     crashes: 0,
     rollbacks: 2,
+    one_at_a_time: false,
     moves: 0,
     gone: 0,
     anchors: 0,
@@ -37,6 +38,7 @@ const ANCHORS_RESTART: Voters =
 const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
+    three_voters_survive_two_rollbacks_in_turn: Voters { one_at_a_time: true, ..THREE };
     three_voters_survive_a_rollback_among_rival_candidates: Voters { rollbacks: 1, ..THREE };
     three_voters_survive_two_rollbacks_among_rival_candidates: Voters { entries: 1, has_musters: true, ..THREE };
     three_voters_survive_two_rollbacks_with_two_entries: Voters { campaigns: 1, has_musters: true, ..THREE };
@@ -77,6 +79,8 @@ holds! {
     an_heir_survives_a_second_move: Voters { moves: 2, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
     an_heir_survives_a_rollback: Voters { rollbacks: 1, has_musters: true, ..MOVED };
+    #[ignore = "takes up to a few minutes"]
+    three_voters_survive_a_crash_and_two_rollbacks_in_turn: Voters { crashes: 1, one_at_a_time: true, ..THREE };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, campaigns: 1, has_musters: true, ..THREE };
     #[ignore = "takes up to a few minutes"]

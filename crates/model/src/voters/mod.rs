@@ -89,6 +89,8 @@ pub struct Voters {
     pub crashes: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
+    /// No disk rolls back while the last that did is still suspect. That leaves room to explore more of the rest.
+    pub one_at_a_time: bool,
     /// Restarts that leave a disk and its memo behind, to which the voter may return.
     pub moves: u8,
     /// How many voters an operator may say are gone: any of them, at any time, and whether or not they are.

@@ -42,6 +42,8 @@ pub struct Voter {
     pub registers_from: u8,
     /// Whenever the log has anchors, it is one of them.
     pub is_anchor: bool,
+    /// It has rolled back, and no other may until it is trusted. No rule may read this.
+    pub bars_rollbacks: bool,
     /// The campaign that it still runs, as candidate or leader.
     pub runs: Option<u8>,
     pub parts: [Part; MAX_CAMPAIGNS],

@@ -44,7 +44,8 @@ impl Voters {
                 steps.push(Step::Crash { voter });
             }
             self.possible_moves(state, voter, steps);
-            if state.rollbacks < self.rollbacks {
+            let is_barred = state.voters.iter().enumerate().any(|(other, it)| other != voter && it.bars_rollbacks);
+            if state.rollbacks < self.rollbacks && !is_barred {
                 // Any log that it could ever have held, whether or not it did.
                 for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
                     let logs = (0..=reign.log.end()).map(|end| reign.log.prefix(end));
@@ -107,6 +108,7 @@ impl Voters {
                 let me = &mut state.voters[voter];
                 (me.term, me.vote, me.log) = (rank(&log).0, None, log);
                 me.forget();
+                me.bars_rollbacks = self.one_at_a_time;
                 state.rollbacks += 1;
                 self.restart(&mut state, voter);
                 state.voters[voter].is_heir = !self.keeps(Rule::MemosAreCompared);
@@ -218,6 +220,7 @@ impl Voters {
             if trusted {
                 me.successor = me.parked.and(me.successor.or(registration));
                 (me.is_heir, me.has_old_memo, me.registers_from) = (false, false, 0);
+                me.bars_rollbacks = false;
             }
         }
     }
