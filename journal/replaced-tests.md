@@ -793,6 +793,8 @@ So it is **narrower.** An independent check read it, and found that justified.
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | Not yet checked. |
+| `a_tombstone_outlives_the_last_read_of_its_value_from_any_leader` | It needs a leader that owes a compaction, which the controller [now avoids](moves-by-bytes.md). That replica's reports of what it owes are lost, so it is elected as before. | Not yet checked. |
+| `a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time` | Its partitions were empty, and [moves are now bounded by bytes](moves-by-bytes.md). They hold 1 GB each, and still only eight may arrive at a broker. | Not yet checked. |
 
 ## What we learnt
 

@@ -215,7 +215,8 @@ impl World {
                     self.tell_data(broker, DataInput::CheckedPassword(check.run()))
                 }
                 DataOutput::Close(connection) => self.dismiss(broker, connection),
-                DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
+                DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
+                DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),
                 DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
                     self.close(Socket::numbered(link.0));
                     self.tell_data(broker, DataInput::LinkDown(link));
@@ -223,6 +224,8 @@ impl World {
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
+                DataOutput::Control(FromData::Ask(request))
+                    if (self.machine(broker).loses_request)(&request) => {}
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
                         (FromData::Admin(_, admin, _), _) => note_command(admin),
