@@ -285,11 +285,11 @@ fn what_a_voter_sent_to_an_earlier_run_does_not_make_it_present() {
     assert!(on_the_way.len() > 50);
     for event in on_the_way.into_iter().take(50) {
         world.held.insert(late, vec![event]);
-        world.release(late.0, late.1);
+        world.release(dead, leader);
         world.run(ms(200));
     }
-    let absences = world.quorum(late.1).status(world.time()).absences;
+    let absences = world.quorum(leader).status(world.time()).absences;
     assert_eq!(Absence::voters(&absences), [id(dead)]);
-    excuse(&mut world, &absences);
+    world.with(leader, |process, now| process.quorum.excuse(now, &absences));
     world.until(ms(2000), |world| world.leader().is_some());
 }
