@@ -44,7 +44,8 @@ impl Voters {
                 steps.push(Step::Crash { voter });
             }
             self.possible_moves(state, voter, steps);
-            let is_barred = state.voters.iter().enumerate().any(|(other, it)| other != voter && it.bars_rollbacks);
+            let is_barred =
+                state.voters.iter().enumerate().any(|(other, it)| other != voter && it.bars_rollbacks);
             if state.rollbacks < self.rollbacks && !is_barred {
                 // Any log that it could ever have held, whether or not it did.
                 for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
