@@ -58,7 +58,7 @@ pub struct Machine {
 }
 
 pub enum Event {
-    Message(Sender, Option<ClusterId>, Site, Vec<u8>),
+    Message(Sender, Option<ClusterId>, Box<Site>, Vec<u8>),
     Register(Sender),
     Lost(BrokerId),
     Refused(SocketAddr),
@@ -333,7 +333,7 @@ impl World {
         let wait = machine.paused_until.max(disk_wait.unwrap_or_default()) - now.at;
         match event {
             _ if !wait.is_zero() => return self.schedule(wait, n, event),
-            Event::Message(from, cluster, site, _) if !process.quorum.admit(from, cluster, site) => {}
+            Event::Message(from, cluster, ref site, _) if !process.quorum.admit(from, cluster, **site) => {}
             Event::Message(from, cluster, _, bytes) => match decode(&bytes) {
                 Ok(message) => process.quorum.handle_message(now, from, cluster, message),
                 Err(_) => assert!(self.garbling > 0.0),
@@ -379,7 +379,7 @@ impl World {
                     }
                     self.machines[n].sent_messages += 1;
                     self.machines[n].sent_bytes += bytes.len();
-                    self.transmit(n, to, || Event::Message(me, cluster, site, bytes.clone()));
+                    self.transmit(n, to, || Event::Message(me, cluster, site.into(), bytes.clone()));
                 }
                 Output::Disk(job) => {
                     assert!(self.machines[n].process.as_mut().unwrap().job.replace(job).is_none());
