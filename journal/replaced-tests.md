@@ -785,7 +785,6 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | Not yet checked. |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | Not yet checked. |
-| The simulator's check of refusals | A retry that the leader compresses otherwise than its original, which has been deleted, cannot be told from other records. It may now fail as of unknown outcome, in a run that has changed a `compression.*` config. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
 
 ## Turns without pairs
@@ -795,6 +794,27 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | Not yet checked. |
 | `a_tombstone_outlives_the_last_read_of_its_value_from_any_leader` | It needs a leader that owes a compaction, which the controller [now avoids](moves-by-bytes.md). That replica's reports of what it owes are lost, so it is elected as before. | Not yet checked. |
 | `a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time` | Its partitions were empty, and [moves are now bounded by bytes](moves-by-bytes.md). They hold 1 GB each, and still only eight may arrive at a broker. | Not yet checked. |
+
+## Histories, generations and late requests
+
+The first five rows are from the diffs since `cfeff3c`. [Generations](generations.md#the-tests) lists its own. Seeds are those of `7e40948e`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Three tests of the random leap, in `failover` | The leap is gone. Three others demand that epochs never fall, and the scripts in `histories.rs` that histories are told apart. | Not yet checked. |
+| The lineage's tests of absentees and of a take-over's reports | Those guesses are gone. Two scripts demand no false alarm, and that a removed log stays until it has been compared. | Not yet checked. |
+| Five tests of waits in `hang_ups`, and four in `warrants` | Those waits are gone. Tests of the probe and the fences take their place. | Not yet checked. |
+| `late_commits` | A member's late commit may now be refused, where it had to be dropped. | Not yet checked. |
+| `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | Not yet checked. |
+| The model of histories | Its assumption left out records that were read but not acknowledged ([why](histories.md#wrong-guesses)). | Not yet checked. |
+| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. The late mount also sets `min.insync.replicas`, since it writes while a broker is down (9455). | Not yet checked. |
+| The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | Not yet checked. |
+| The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Not yet checked. |
+| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
+| The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Not yet checked. |
+| `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | Not yet checked. |
+| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | Not yet checked. |
+| The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
 
 ## What we learnt
 
