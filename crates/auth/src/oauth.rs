@@ -59,7 +59,8 @@ impl Provider {
         struct Set {
             keys: Vec<Value>,
         }
-        let set: Set = serde_json::from_slice(json).map_err(|why| format!("it is no JSON Web Key Set: {why}"))?;
+        let set: Set =
+            serde_json::from_slice(json).map_err(|why| format!("it is no JSON Web Key Set: {why}"))?;
         let keys = Vec::from_iter(set.keys.iter().filter_map(Key::read).map(Arc::new));
         if keys.is_empty() {
             return Err("it has no public key for RSA, ECDSA or EdDSA signatures".into());
@@ -77,7 +78,8 @@ impl Provider {
     pub fn read(&self, message: &[u8], unix_ms: i64) -> Result<Unchecked, Error> {
         let (acting_as, token) = split(message).ok_or(Error::Malformed)?;
         let read = jsonwebtoken::dangerous::insecure_decode::<Value>(token);
-        let jsonwebtoken::TokenData { header, claims } = read.map_err(|_| Error::Token("is no signed JWT"))?;
+        let jsonwebtoken::TokenData { header, claims } =
+            read.map_err(|_| Error::Token("is no signed JWT"))?;
         let demand = |holds: bool, otherwise| holds.then_some(()).ok_or(Error::Token(otherwise));
         let time = |claim| claims[claim].as_f64().map(|seconds| (seconds * 1000.0) as i64);
         let audiences = claims["aud"].as_array().map_or(std::slice::from_ref(&claims["aud"]), Vec::as_slice);
@@ -95,7 +97,9 @@ impl Provider {
         }
 
         let keys = self.keys.read().expect("nobody panics with the lock");
-        let Some(key) = keys.iter().find(|key| key.id == header.kid || header.kid.is_none() && keys.len() == 1) else {
+        let Some(key) =
+            keys.iter().find(|key| key.id == header.kid || header.kid.is_none() && keys.len() == 1)
+        else {
             self.has_missed_a_key.store(true, Ordering::Relaxed);
             return Err(Error::UnknownKey);
         };

@@ -100,8 +100,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_password_is_not_asked_for_where_it_could_be_overheard() {
         let passwords = Some(Passwords::new(Entropy([7; 32]), Some(&Password::new("tortoise"))));
-        let door =
-            Door::new(Policy { tokens: None, passwords, certificates: false, super_users: ["User:admin".into()].into() });
+        let door = Door::new(Policy {
+            tokens: None,
+            passwords,
+            certificates: false,
+            super_users: ["User:admin".into()].into(),
+        });
         let authorization = &format!("Basic {}", BASE64_STANDARD.encode("admin:tortoise"));
         for (address, encrypted, refusal) in [
             ([10, 0, 0, 1], false, Some(StatusCode::FORBIDDEN)),
@@ -116,8 +120,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_deleted_users_password_waits_like_any_guess() {
         let passwords = Some(Passwords::new(Entropy([7; 32]), None));
-        let door =
-            Door::new(Policy { tokens: None, passwords, certificates: false, super_users: ["User:ann".into()].into() });
+        let door = Door::new(Policy {
+            tokens: None,
+            passwords,
+            certificates: false,
+            super_users: ["User:ann".into()].into(),
+        });
         let (mut image, hash) = (Image::default(), Hash::Sha256);
         let credential = Some(Box::new(Credential::of_password(hash, &Password::new("pencil"), b"salt")));
         image

@@ -67,7 +67,10 @@ impl OAuth {
             (Some(file), _) => fs::read(file)?,
             (None, Some(url)) => get(url)?,
             (None, None) => {
-                let about = get(&format!("{}/.well-known/openid-configuration", self.source().trim_end_matches('/')))?;
+                let about = get(&format!(
+                    "{}/.well-known/openid-configuration",
+                    self.source().trim_end_matches('/')
+                ))?;
                 let about: serde_json::Value = serde_json::from_slice(&about)?;
                 get(about["jwks_uri"].as_str().ok_or("it names no jwks_uri; give --oauth-keys")?)?
             }

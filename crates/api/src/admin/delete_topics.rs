@@ -50,10 +50,7 @@ impl Handler for DeleteTopicsRequest {
 }
 
 fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Result<&'a Topic, Failure> {
-    let may_delete = |name| {
-        rights
-            .on_cluster_or_topic(image, Operation::Delete, name)
-    };
+    let may_delete = |name| rights.on_cluster_or_topic(image, Operation::Delete, name);
     let topic = match (&asked.name, asked.topic_id.is_nil()) {
         (Some(name), true) => may_delete(name).and_then(|()| topics::named(image, name))?,
         (None, false) => image.topic_with_uuid(asked.topic_id).ok_or(ErrorCode::UnknownTopicId)?,

@@ -15,9 +15,9 @@ use shoal_wire::{Encodable, ErrorCode};
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
-use crate::security::{Rights, audit};
 use crate::failure::Failure;
 use crate::fence::Probe;
+use crate::security::{Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
@@ -263,7 +263,9 @@ impl Errands {
     ) {
         for (rights, change, steps) in self.untold.drain(..) {
             let steps = self.unsent[steps].iter().filter_map(|step| match step {
-                Output::Admin { token, admin, .. } => Some(format!("({}) {}", token - change + 1, audit::describe(image, admin))),
+                Output::Admin { token, admin, .. } => {
+                    Some(format!("({}) {}", token - change + 1, audit::describe(image, admin)))
+                }
                 _ => None,
             });
             rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(steps).join("; ")));
@@ -304,7 +306,9 @@ impl Errands {
                 }
             }
             if let Some(rights) = &errand.audited {
-                rights.audit(|| format!("is told of change {}: {}", errand.first_token, audit::sum_up(&errand.outcomes)));
+                rights.audit(|| {
+                    format!("is told of change {}: {}", errand.first_token, audit::sum_up(&errand.outcomes))
+                });
             }
             let outcomes = Outcomes {
                 steps: errand.outcomes.into_iter(),

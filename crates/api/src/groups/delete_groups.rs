@@ -20,7 +20,8 @@ impl Handler for DeleteGroupsRequest {
                 DeletableGroupResult::default().with_group_id(id).with_error_code(answer.code())
             });
             let results = Vec::from_iter(results);
-            let deleted = Vec::from_iter(results.iter().filter(|it| it.error_code == 0).map(|it| it.group_id.as_str()));
+            let deleted =
+                Vec::from_iter(results.iter().filter(|it| it.error_code == 0).map(|it| it.group_id.as_str()));
             if !deleted.is_empty() {
                 rights.audit(|| format!("has deleted the groups {deleted:?}"));
             }

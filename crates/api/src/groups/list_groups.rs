@@ -15,7 +15,8 @@ impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let rights = call.to.rights.clone();
         api.groups.list(call, move |image, answers| {
-            let sees_all = rights.may(image, Operation::Describe, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+            let sees_all =
+                rights.may(image, Operation::Describe, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
             let (mut groups, mut covered) = (Vec::new(), 0_u64);
             for answer in answers {
                 // Part of a list would pass for the whole. This is the error on which tools ask again.

@@ -68,7 +68,8 @@ impl Denials {
 
 /// What follows "asks to".
 pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
-    let topic = |id: &TopicId| image.topic(*id).map_or("a deleted topic".into(), |it| format!("topic {:?}", it.name));
+    let topic =
+        |id: &TopicId| image.topic(*id).map_or("a deleted topic".into(), |it| format!("topic {:?}", it.name));
     let partition = |id: &PartitionId| format!("partition {} of {}", id.index, topic(&id.topic));
     let settings = |changes: &BTreeMap<String, Option<String>>, replace: bool| {
         let changes = changes.iter().map(|(name, value)| match value {
@@ -118,7 +119,8 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
 
 /// The steps are numbered from 1.
 pub(crate) fn sum_up(outcomes: &[Result<(), Failure>]) -> String {
-    let failures = (1..).zip(outcomes).filter_map(|(step, it)| Some(format!("({step}) {:?}", it.as_ref().err()?.code)));
+    let failures =
+        (1..).zip(outcomes).filter_map(|(step, it)| Some(format!("({step}) {:?}", it.as_ref().err()?.code)));
     match Vec::from_iter(failures) {
         failures if failures.is_empty() => "done".into(),
         failures if failures.len() == outcomes.len() => failures.join("; "),

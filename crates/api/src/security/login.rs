@@ -19,9 +19,9 @@ use shoal_wire::messages::{
 
 use super::audit::Denials;
 use super::password_checks::{CheckedPassword, Judge, PasswordChecks};
-use super::token_sessions::TokenSessions;
 use super::policy::Claim;
 use super::proof_verdicts::ProofVerdicts;
+use super::token_sessions::TokenSessions;
 use super::{Passwords, Policy, Rights};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
@@ -212,7 +212,13 @@ impl Logins {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.alarms.next(), self.checks.deadline(), self.proofs.deadline(), self.sessions.deadline(), self.denials_due])
+        earliest([
+            self.alarms.next(),
+            self.checks.deadline(),
+            self.proofs.deadline(),
+            self.sessions.deadline(),
+            self.denials_due,
+        ])
     }
 
     fn login_of(&mut self, now: Now, connection: ConnectionId, origin: &Origin) -> &mut Login {
@@ -268,7 +274,8 @@ impl Logins {
                 match proof {
                     Proof::Password(claim) => _ = self.proven.insert(to.connection, claim),
                     Proof::Token { user, expires_unix_ms } => {
-                        response.session_lifetime_ms = self.sessions.begin(now, to.connection, user, expires_unix_ms);
+                        response.session_lifetime_ms =
+                            self.sessions.begin(now, to.connection, user, expires_unix_ms);
                     }
                 }
                 connections.respond(to, &response);
@@ -297,8 +304,10 @@ impl Handler for SaslHandshakeRequest {
             return connections.respond(to, &response.with_error_code(ErrorCode::IllegalSaslState.code()));
         }
         let scram = Hash::ALL.map(|hash| (hash.mechanism(), Stage::Scram(hash)));
-        let by_password = scram.into_iter().chain(origin.encrypted.then_some((plain::MECHANISM, Stage::Plain)));
-        let by_token = (origin.encrypted && logins.policy.tokens.is_some()).then_some((oauth::MECHANISM, Stage::Bearer));
+        let by_password =
+            scram.into_iter().chain(origin.encrypted.then_some((plain::MECHANISM, Stage::Plain)));
+        let by_token =
+            (origin.encrypted && logins.policy.tokens.is_some()).then_some((oauth::MECHANISM, Stage::Bearer));
         let offered = Vec::from_iter(by_password.filter(|_| !is_renewal).chain(by_token));
         let response = response.with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect());
         let error = match offered.into_iter().find(|(name, _)| self.mechanism == **name) {
@@ -354,7 +363,9 @@ impl Handler for SaslAuthenticateRequest {
                         origin.address
                     );
                 }
-                let outcome = challenge.judge(&self.auth_bytes).map(|(_, last_word)| (Proof::Password(claim), last_word));
+                let outcome = challenge
+                    .judge(&self.auth_bytes)
+                    .map(|(_, last_word)| (Proof::Password(claim), last_word));
                 if !logins.proofs.ask(now.at, to.connection, attempt, outcome.is_ok()) {
                     login.stage = Stage::Judged(to, outcome);
                     return;
@@ -373,7 +384,8 @@ impl Handler for SaslAuthenticateRequest {
                         Judge::Credential(credential.clone()),
                         password,
                     );
-                    login.stage = Stage::Checking(to, Proof::Password(Claim { user: user.into(), credential }));
+                    login.stage =
+                        Stage::Checking(to, Proof::Password(Claim { user: user.into(), credential }));
                     return;
                 }
                 Err(why) => Err(why),
@@ -396,7 +408,14 @@ impl Handler for SaslAuthenticateRequest {
                     }
                     Ok(oauth::Unchecked { user, expires_unix_ms, token, signer }) => {
                         let from = origin.address.ip();
-                        logins.checks.ask(now.at, to.connection, from, passwords, Judge::Signer(signer), token);
+                        logins.checks.ask(
+                            now.at,
+                            to.connection,
+                            from,
+                            passwords,
+                            Judge::Signer(signer),
+                            token,
+                        );
                         login.stage = Stage::Checking(to, Proof::Token { user, expires_unix_ms });
                         return;
                     }

@@ -27,7 +27,11 @@ impl Rights {
     pub(super) fn new(policy: &Policy, denials: &Arc<Denials>, name: &str, host: IpAddr) -> Self {
         let principal = format!("User:{name}");
         let is_super_user = policy.super_users.contains(&principal);
-        Self(Some(Arc::new(Known { caller: Caller { principal, host }, is_super_user, denials: denials.clone() })))
+        Self(Some(Arc::new(Known {
+            caller: Caller { principal, host },
+            is_super_user,
+            denials: denials.clone(),
+        })))
     }
 
     fn bound(&self) -> Option<&Caller> {
@@ -73,7 +77,12 @@ impl Rights {
     }
 
     /// For an operation that the cluster's ACLs can allow for all topics.
-    pub fn on_cluster_or_topic(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+    pub fn on_cluster_or_topic(
+        &self,
+        image: &Image,
+        operation: Operation,
+        name: &str,
+    ) -> Result<(), ErrorCode> {
         match self.may(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME) {
             true => Ok(()),
             false => self.on_topic(image, operation, name),
@@ -155,7 +164,6 @@ impl Rights {
 
     /// For what only decides how much is shown, and so is no denial.
     pub fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
-        self.bound()
-            .is_none_or(|it| image.access().allows(&it.principal, it.host, operation, kind, name))
+        self.bound().is_none_or(|it| image.access().allows(&it.principal, it.host, operation, kind, name))
     }
 }
