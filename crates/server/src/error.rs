@@ -19,12 +19,16 @@ pub enum Error {
     Port { flag: &'static str, address: SocketAddr, why: io::Error },
     #[error("{0} is not an address that others can connect to; give {1} the one that they should use")]
     Unreachable(SocketAddr, &'static str),
+    #[error("clients cannot connect to {0}; advertise the host and the port that they should use")]
+    BadlyAdvertised(String),
     #[error("without a secret a broker takes peers only on loopback; set SHOAL_CLUSTER_SECRET to use {0}")]
     NoSecret(SocketAddr),
     #[error(
         "every broker in --join rejected this one; set SHOAL_CLUSTER_SECRET to the secret that they have"
     )]
     WrongSecret,
+    #[error("{0}")]
+    OAuth(String),
     #[error(
         "the cluster checks its clients, or has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
     )]
