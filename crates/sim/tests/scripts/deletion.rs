@@ -312,7 +312,7 @@ fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
     apart_on(Setup { lowered: smallest_rounds, ..Setup::of(8) }, async |sim| {
         let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
         // Compaction leaves a batch for each of a few keys, and the last five of each producer.
-        for _ in 0..10 {
+        for _ in 0..30 {
             let mut producer = sim.producer(&partition).await;
             for _ in 0..5 {
                 producer.write().await;

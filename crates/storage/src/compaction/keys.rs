@@ -150,11 +150,11 @@ impl Keys {
         Ok(())
     }
 
-    /// Reads a slice of the scratch file back. Returns `true` once all is, and the file is gone.
-    pub fn resolve(&mut self, disk: &dyn Disk) -> Result<bool, Trouble> {
+    /// Reads the scratch file back until `read` is a slice. Returns `true` once all is, and the file is gone.
+    pub fn resolve(&mut self, disk: &dyn Disk, read: &mut u64) -> Result<bool, Trouble> {
         self.look_up(disk)?;
         self.scratch.write(disk)?;
-        let (mut bytes, mut read) = (Vec::new(), 0);
+        let mut bytes = Vec::new();
         while let Some(bucket) = self.buckets.last_mut() {
             while let Some(spill) = bucket.spills.pop_front() {
                 self.scratch.read(disk, &spill, &mut bytes).map_err(Trouble::Passing)?;
@@ -166,8 +166,8 @@ impl Keys {
                         false => bucket.check(digest, place, &mut self.dropped),
                     }
                 }
-                read += bytes.len() as u64;
-                if read >= self.scratch.slice {
+                *read += bytes.len() as u64;
+                if *read >= self.scratch.slice {
                     return Ok(false);
                 }
             }
