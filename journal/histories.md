@@ -61,6 +61,7 @@ The simulator now reverts machines and restores clusters (`sim/src/chaos/second_
 - A reverted leader's followers were replaced. Their logs had its reign, and were dropped with a record that it had written over. A removed log now shows its last committed batch too.
 - A DeleteRecords in a restored cluster took the records of the lost history, which had the same epoch. No floor now applies to a log that is out of sync, until it has been compared.
 - A reverted machine gives out producer ids again, and may tell a producer of a gap, with a retriable error. [A retry is told by its records](bug-other-contents-pass-for-a-retry.md), so one producer's batch does not pass for the other's.
+- A reverted leader gave a latest offset from the past. Its followers had said that the metadata was unchanged, just before their logs showed what it lacked. For such answers a follower now counts only once its log has been compared on that link.
 - We had thought that only a revert makes a leader yield. So does an old disk with a longer history that was given up, if it wins while the better disk is not mounted. Yielding saves the records there too.
 
 ## Wrong guesses

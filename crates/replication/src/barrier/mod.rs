@@ -49,7 +49,8 @@ pub enum Claim {
     /// These records are there.
     Presence,
     /// There are no more. A machine that was put back with its memory has lost some, and its replicas know that where the
-    /// controller does not. So while all of them are live, an echo needs the answer of one beside it.
+    /// controller does not. So while all of them are live, an echo needs the answer of one beside it. A leader counts only those
+    /// whose logs it has compared with its own.
     Absence,
 }
 
@@ -124,7 +125,7 @@ impl Barrier {
         self.review_by(now);
     }
 
-    fn review_by(&mut self, at: Moment) {
+    pub fn review_by(&mut self, at: Moment) {
         if !self.readers.is_empty() || !self.waiters.is_empty() {
             self.review_at = earliest([self.review_at, Some(at)]);
         }
@@ -325,7 +326,14 @@ impl Replicas {
         };
         let counted = partition.replicas.iter().filter(|it| it.is_in_sync() || proposed.contains(&it.broker));
         let peers = counted.map(|it| it.broker).filter(|&it| it != me.id);
-        let has_answered = |peer| barrier.peers.get(&peer).is_some_and(|it| it.answer_for(round).is_some());
+        let is_compared = |peer| match role {
+            Role::Leader(leader) if claim == Claim::Absence => leader.has_compared_logs_with(peer),
+            _ => true,
+        };
+        is_current &= peers.clone().all(is_compared);
+        let has_answered = |peer| {
+            is_compared(peer) && barrier.peers.get(&peer).is_some_and(|it| it.answer_for(round).is_some())
+        };
         if barrier.is_echoed(round)
             && (claim == Claim::Presence || peers.clone().any(|it| has_answered(it) || !image.is_live(it)))
         {

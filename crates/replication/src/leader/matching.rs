@@ -183,6 +183,7 @@ impl Leader {
             cx.after_sync(AfterSync::Reverted);
             cx.is_reverted = true;
         } else {
+            self.note_compared(cx, follower);
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
             cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
@@ -191,7 +192,13 @@ impl Leader {
 
     /// Whether a follower that could lead in our place has records that we must once have had. Only a machine that was put
     /// back with its memory, or a copy of what that wrote, goes on leading without them.
-    fn must_yield(&self, cx: &Context, to: BrokerId, theirs: Position, differs_from: Option<Offset>) -> bool {
+    pub(super) fn must_yield(
+        &self,
+        cx: &Context,
+        to: BrokerId,
+        theirs: Position,
+        differs_from: Option<Offset>,
+    ) -> bool {
         let could_lead = self.followers.iter().filter(|it| it.broker == to).any(|it| match it.standing {
             Standing::Trusted => true,
             Standing::Suspect => theirs.stamp.is_some() && !theirs.is_damaged,

@@ -102,6 +102,8 @@ pub struct Progress {
     /// It said so when it last opened a session. What it syncs meanwhile is a copy like any other, but we do not
     /// vouch for it.
     pub is_damaged: bool,
+    /// On its present link it has shown us nothing that we have forgotten. No link outlasts the revert of a machine.
+    pub is_compared: bool,
     /// As of its last session. It opens another when this changes.
     pub generation: Generation,
     /// The session in which it asked leave to cut its damaged log, until it opens another.
@@ -127,6 +129,7 @@ impl Progress {
             feed: Feed::None,
             is_full,
             is_damaged: false,
+            is_compared: false,
             generation: Generation::Outdated,
             would_cut: None,
             deletions: None,

@@ -19,6 +19,15 @@ impl Leader {
         self.followers.iter().any(|follower| follower.broker == broker && follower.is_damaged)
     }
 
+    pub fn has_compared_logs_with(&self, broker: BrokerId) -> bool {
+        self.followers.iter().any(|follower| follower.broker == broker && follower.is_compared)
+    }
+
+    pub(super) fn note_compared(&mut self, cx: &mut Context, with: BrokerId) {
+        self.follower(with).into_iter().for_each(|follower| follower.is_compared = true);
+        cx.barrier.review_by(cx.now.at);
+    }
+
     pub fn handle_follower(
         &mut self,
         cx: &mut Context,
@@ -61,11 +70,16 @@ impl Leader {
                     follower.feed = Feed::Unfit { session, end: position.end };
                     self.learn_high_watermark(cx, position);
                 }
+                if !(position.has_commit_beyond(cx.log(self.id)) && self.must_yield(cx, from, position, None))
+                {
+                    self.note_compared(cx, from);
+                }
             }
             FromFollower::Damaged => {
                 follower.open(session);
                 (follower.feed, follower.would_cut, follower.is_damaged) =
                     (Feed::Damaged, Some(session), true);
+                self.note_compared(cx, from);
             }
         }
         self.watch(cx);
@@ -81,6 +95,7 @@ impl Leader {
     ) {
         let (id, epoch_start) = (self.id, self.epoch_start);
         self.watch(cx);
+        self.note_compared(cx, with);
         if must_restart(cx.log(id), theirs) {
             self.follower(with)
                 .into_iter()
@@ -135,6 +150,7 @@ impl Leader {
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
             (follower.matching, follower.feed, follower.deletions) = (None, Feed::None, None);
+            follower.is_compared = false;
         }
     }
 

@@ -348,7 +348,9 @@ impl Producer {
             // A gap can be retried at first, but a batch in its turn must not be told of one even then, unless by a reverted machine.
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
-            let has_forgotten = world.machine(broker).reverts_to.is_some() && error.is_retriable();
+            let has_forgotten = world.checks.has_reverted
+                && world.checks.ever_forgetful.contains(&broker)
+                && error.is_retriable();
             let is_wrong = if is_gap { sent.in_turn && !has_forgotten } else { !error.is_retriable() };
             // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.
             let clocks = &world.checks.ledger.clocks;

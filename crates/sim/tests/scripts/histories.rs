@@ -194,3 +194,24 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
         assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, 1) == acknowledged), [true; 2]);
     });
 }
+
+/// B can say that the metadata has not changed before its log has been looked at. Each answer is checked as it comes.
+#[test]
+fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
+    apart(async |sim| {
+        let (partition, _) = write_one_offset_twice(sim, &[A, B]).await;
+        let asked = partition.clone();
+        sim.spawn(async move |sim| {
+            loop {
+                if let Ok(mut connection) = sim.connect(A).await {
+                    _ = sim.latest_offset(&mut connection, &asked).await;
+                }
+                sim.sleep(ms(1)).await;
+            }
+        });
+        sim.sleep(ms(20)).await;
+        sim.resume(B);
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().committed, 2);
+    });
+}
