@@ -1,7 +1,7 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Drive, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
@@ -203,13 +203,11 @@ fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() 
         let asked = partition.clone();
         sim.spawn(async move |sim| {
             loop {
-                if let Ok(mut connection) = sim.connect(A).await {
-                    _ = sim.latest_offset(&mut connection, &asked).await;
-                }
+                _ = sim.latest_offset(&mut sim.connect(A), &asked).await;
                 sim.sleep(ms(1)).await;
             }
         });
-        sim.sleep(ms(20)).await;
+        sim.delay_jobs(A, JobKind::Journal, ms(100));
         sim.resume(B);
         sim.sleep(secs(5)).await;
         assert_eq!(sim.log_of(A, &partition).unwrap().committed, 2);
