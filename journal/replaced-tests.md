@@ -776,24 +776,49 @@ So it is **narrower.** An independent check read it, and found that justified.
 | Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Acceptable, says an independent check, by reading: no test is changed, and none can hang. But crowding is how [a late failover](bug-starved-failover-is-late.md) was found, so that cover is lost on a starved machine. |
 | The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | As strict, says the same check. |
 
+## The eight roots
+
+An independent check read the differences of the test folders, the cases, the storm, the audit and the simulator's checks between `cfeff3c` and `98472bc5`. It did not read the unit tests inside `src`, but for the scheduler's.
+"Restored" means that it made the test strict again, and saw it pass.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `two-histories-one-epoch-by-command`, `two-histories-among-many-by-command` | Twins under the defaults | **They could not run,** since `@case` gave no function back. Restored. |
+| `grown-twice-has-one-epoch` | New, with `auto.gone.after.ms` | **It had no twin.** It has now. |
+| The storm's `forced_past_blank` and `forced_past_old` | They got their controller by `shoal gone`. | **Weaker:** on three brokers no leader was forced any more. And wrong beside a drained broker. Restored, with a take-over. `gone_past_blank` uses the command, and allows no alarm. |
+| The voters' model: two rollbacks, two campaigns and two entries | Split into three smaller rows, with musters | **Weaker.** Restored for rollbacks in turn, as it was: 2,677,331 states. So is the ignored row with a crash too, which was not run. |
+| Four cases of leaps | They waited 8 s, and not for the leap to be noticed. | **Weaker,** since they could pass before their fault began. Restored: they await a record that is stamped by the wrong date. |
+| `restart-ends-doubt-of-leap-back` | It allows a right timestamp to be refused after a restart. | **Weaker,** and it stays so: the date on record is gone. The guarantees state the limit. |
+| Three tests of former voters, and `old-voters-come-back` | Two empty voters of three now need a take-over. | **Weaker** in time, and as strict in what must be kept. No setting gives the old behaviour, so there is no twin. |
+| `old-password-behind-a-cut`, `cut_off_broker_keeps_acls`, a wipe beside unseen damage, and a batch in a new epoch | Expected failures became tests of stated limits. | **Their old demands are given up, and not met.** The new ones are exact. |
+| `a_doubted_client_that_waits_is_not_refused_and_waits_only_once` | It has an outsider, and not a member. | **Weaker:** a member is now refused once, which a new test pins. |
+| Five tests of the scheduler's waits for a close | They went with that code. | Fair. The cases of the same stories are unchanged, and hold. |
+| `librdkafka_is_held_to_its_quotas` | Split in two | **Weaker** under the old load, where requests may time out. It now checks offsets too. |
+| Every test on real processes that kills one broker | Unchanged, but its logs now have a memo. | **Gentler:** that restart no longer makes suspects. Power cuts, the cases' blackouts, every second crash of the storm and the scripts still do. |
+| The simulator's 15 s | They count only once every holder is up or given up. | Weaker by design, and no wider than the rule. 40% of the seeds without forgetful disks have the setting. |
+| The simulator's excuses for a reverted machine | New | Those for replicas are tied to that machine. Those for exits and producer ids last for the rest of the seed, which is wider than needed. |
+| All other scripts, fault tests, cases and tests of the quorum and the controller that have `auto.gone.after.ms` | Twinned | As strict, and each has a twin under the defaults. [An earlier check](check-of-absent-replicas.md#the-tests-that-were-twinned) has remarks. |
+| The tests of warrants, backfills, late mounts, quotas' refusals, producers that outlive a topic, and those that gained `init` or `adopt` | They follow the new rules. | As strict. |
+| The simulator's checks of ages and of late commits; the controller's check of epochs; `lingering.rs`; `a_seed_that_is_replaced_under_its_name_rejoins` | | Stricter. |
+
 ## Where the eight roots and the configs met
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | Not yet checked. |
-| `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | Not yet checked. |
-| `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | Not yet checked. |
+| `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | As strict, for the opposite demand. (An independent check, by reading.) |
+| `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | As strict: the premise is narrower, and the limits stay. (An independent check, by reading.) |
+| `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | Not yet checked. |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | Not yet checked. |
-| The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Not yet checked. |
+| The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Stricter. (An independent check, by reading.) |
 
 ## Turns without pairs
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | Not yet checked. |
-| `a_tombstone_outlives_the_last_read_of_its_value_from_any_leader` | It needs a leader that owes a compaction, which the controller [now avoids](moves-by-bytes.md). That replica's reports of what it owes are lost, so it is elected as before. | Not yet checked. |
-| `a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time` | Its partitions were empty, and [moves are now bounded by bytes](moves-by-bytes.md). They hold 1 GB each, and still only eight may arrive at a broker. | Not yet checked. |
+| `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | As strict: the faults and limits stay. (An independent check, by reading.) |
+| `a_tombstone_outlives_the_last_read_of_its_value_from_any_leader` | It needs a leader that owes a compaction, which the controller [now avoids](moves-by-bytes.md). That replica's reports of what it owes are lost, so it is elected as before. | As strict. (An independent check, by reading.) |
+| `a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time` | Its partitions were empty, and [moves are now bounded by bytes](moves-by-bytes.md). They hold 1 GB each, and still only eight may arrive at a broker. | As strict for large copies. Small ones are no longer bounded so, by design. (An independent check, by reading.) |
 
 ## Histories, generations and late requests
 
@@ -813,7 +838,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
 | The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Not yet checked. |
 | `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | Not yet checked. |
-| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | Not yet checked. |
+| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict, for the opposite demand. (An independent check, by reading.) |
 | The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
 
 ## What we learnt
