@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../docs/known-issues.md).
 
-## Fixed (292)
+## Fixed (294)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [clocks-wrong-together](bug-clocks-wrong-together.md),
@@ -84,14 +84,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-acls-slow-restart](bug-many-acls-slow-restart.md), [many-batches-of-one-producer](bug-many-batches-of-one-producer.md),
   [move-to-full-disk](bug-move-to-full-disk.md), [moving-leader-stays](bug-moving-leader-stays.md),
   [new-voter-is-not-answered](bug-new-voter-is-not-answered.md), [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md),
-  [nobody-freezes](bug-nobody-freezes.md), [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
-  [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md), [promise-displaces-follow](bug-promise-displaces-follow.md),
-  [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md),
-  [routers-address](bug-routers-address.md), [skip-never-fills](bug-skip-never-fills.md), [slow-consumer-starves](bug-slow-consumer-starves.md),
-  [stale-names](bug-stale-names.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md), [sync-while-loading](bug-sync-while-loading.md),
-  [unfitting-patches-raise-no-alarm](bug-unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](bug-unheard-partition-stays-taken.md),
-  [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md), [unreadable-unused-block](bug-unreadable-unused-block.md),
-  [unvouched-leader-stays](bug-unvouched-leader-stays.md).
+  [nobody-freezes](bug-nobody-freezes.md), [odd-session-hangs-broker](bug-odd-session-hangs-broker.md), [own-name-is-loopback](bug-own-name-is-loopback.md),
+  [pair-swaps-addresses](bug-pair-swaps-addresses.md), [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md),
+  [promise-displaces-follow](bug-promise-displaces-follow.md), [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md),
+  [retention-starves-compaction](bug-retention-starves-compaction.md), [routers-address](bug-routers-address.md), [skip-never-fills](bug-skip-never-fills.md),
+  [slow-consumer-starves](bug-slow-consumer-starves.md), [stale-names](bug-stale-names.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md),
+  [sync-while-loading](bug-sync-while-loading.md), [unfitting-patches-raise-no-alarm](bug-unfitting-patches-raise-no-alarm.md),
+  [unheard-partition-stays-taken](bug-unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md),
+  [unreadable-unused-block](bug-unreadable-unused-block.md), [unvouched-leader-stays](bug-unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](bug-acl-remove-takes-both.md), [admin-answers-uncharged](bug-admin-answers-uncharged.md),
   [costly-chain](bug-costly-chain.md), [crowd-lock-out](bug-crowd-lock-out.md), [crowded-dashboard](bug-crowded-dashboard.md),
   [deleted-onlooker](bug-deleted-onlooker.md), [deleted-user-stays-in](bug-deleted-user-stays-in.md), [free-answers](bug-free-answers.md),
@@ -118,7 +118,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [long-probation](bug-long-probation.md), [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
   [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-goes-untold](bug-mended-damage-goes-untold.md),
   [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
-  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md),
+  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md),
+  [newcomer-is-taken-for-a-copy](bug-newcomer-is-taken-for-a-copy.md), [pattern-dialect](bug-pattern-dialect.md),
   [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
   [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
   [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
