@@ -51,9 +51,9 @@ pub fn advise_going_on(missing: &[BrokerId]) -> String {
 }
 
 impl Consensus {
-    /// A voter that cannot write, or that knows nothing of this run, is as good as absent.
+    /// A voter that cannot write is as good as absent.
     fn last_present(&self, id: BrokerId) -> Option<Moment> {
-        self.peers.get(&id).map(|peer| peer.stuck_since.or(peer.mistaken_since).unwrap_or(peer.heard))
+        self.peers.get(&id).map(|peer| peer.stuck_since.unwrap_or(peer.heard))
     }
 
     fn silent_since(&self, id: BrokerId) -> Option<Moment> {

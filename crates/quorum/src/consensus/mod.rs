@@ -88,8 +88,6 @@ struct Peer {
     heard: Moment,
     /// Since when it has said that it can promise nothing.
     stuck_since: Option<Moment>,
-    /// Since when its messages have been for an earlier run of ours. They may be of any age.
-    mistaken_since: Option<Moment>,
     trusted: bool,
     blank: bool,
     willing: bool,
@@ -266,7 +264,6 @@ impl Consensus {
             met: now,
             heard: now,
             stuck_since: None,
-            mistaken_since: None,
             trusted: false,
             blank: false,
             willing: false,
@@ -289,12 +286,7 @@ impl Consensus {
         let contradicts =
             matches!(&rpc, Rpc::Append { run, .. } if term >= self.raft.term && self.is_contradicted_by(run));
         let peer = self.peers.get_mut(&from.id);
-        let Some(peer) = peer.filter(|peer| peer.sender == from) else { return false };
-        let is_mistaken = to.is_some_and(|run| run != self.me.incarnation);
-        peer.mistaken_since = is_mistaken.then(|| peer.mistaken_since.unwrap_or(now));
-        if !for_this_run {
-            return false;
-        }
+        let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
         peer.has_other_history |= contradicts;
         // Our probes go on until it has found that out too.
         if peer.has_other_history && !matches!(rpc, Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard { .. }) {

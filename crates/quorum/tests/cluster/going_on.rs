@@ -272,24 +272,3 @@ impl World {
         self.start(heir);
     }
 }
-
-#[test]
-fn what_a_voter_sent_to_an_earlier_run_does_not_make_it_present() {
-    let mut world = World::formed(1, 3, 3);
-    let leader = world.leader().unwrap();
-    let late @ (dead, _) = ((leader + 1) % 3, leader);
-    world.held.insert(late, Vec::new());
-    world.run(ms(30_000));
-    let on_the_way = world.held.remove(&late).unwrap();
-    blackout_without(&mut world, &[dead]);
-    assert!(on_the_way.len() > 50);
-    for event in on_the_way.into_iter().take(50) {
-        world.held.insert(late, vec![event]);
-        world.release(dead, leader);
-        world.run(ms(200));
-    }
-    let absences = world.quorum(leader).status(world.time()).absences;
-    assert_eq!(Absence::voters(&absences), [id(dead)]);
-    world.with(leader, |process, now| process.quorum.excuse(now, &absences));
-    world.until(ms(2000), |world| world.leader().is_some());
-}
