@@ -72,6 +72,9 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
+- [check-of-waits-and-histories](check-of-waits-and-histories.md): one of absent voters, ages, epochs and generations.
+- [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
+- [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.

@@ -4,9 +4,9 @@ It was made as [that of founding](check-of-founding-and-copies.md) was, and gene
 
 ## Found
 
-**A dead voter could seem present.** In seed 5002 of `1cca7f4d`, messages that a voter had sent 30 s before a blackout reached another after its restart. That one never missed it, so `shoal gone` had no absence to name.
-A voter whose Raft messages are for an earlier run of ours now counts as absent. We first meant to count only messages that name our present run. But a voter that neither leads nor seeks a leader sends none, and would have been given up while it was there.
-`what_a_voter_sent_to_an_earlier_run_does_not_make_it_present` failed before. Such late messages can still carry a dead controller's pulse, and a broker that believes one passes no word on until it has expired.
+**A dead voter can seem present in the simulator.** In seed 5002 of `1cca7f4d`, messages that a voter had sent 30 s before a blackout reached another after its restart. That one never missed it, so `shoal gone` had no absence to name.
+In `86d0ed16` a voter counted as absent while its Raft messages were for an earlier run. That mended this seed, but 3 of 1,500 others still failed (3621, 4542 and 4822), probably because most messages name no run.
+We took it back. Real control messages travel on connections that end with their process, so only the simulator delivers them to a later one, and [its check now allows for that](replaced-tests.md).
 
 The advice that [an earlier check](check-of-absent-replicas.md#found) faulted is mended in two places, with no test: the status no longer says to start missing brokers if none is missing, and `shoal drain` names `shoal gone`.
 

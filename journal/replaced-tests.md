@@ -792,7 +792,6 @@ An independent check read the differences of the test folders, the cases, the st
 | Three tests of former voters, and `old-voters-come-back` | Two empty voters of three now need a take-over. | **Weaker** in time, and as strict in what must be kept. No setting gives the old behaviour, so there is no twin. |
 | `old-password-behind-a-cut`, `cut_off_broker_keeps_acls`, a wipe beside unseen damage, and a batch in a new epoch | Expected failures became tests of stated limits. | **Their old demands are given up, and not met.** The new ones are exact. |
 | `a_doubted_client_that_waits_is_not_refused_and_waits_only_once` | It has an outsider, and not a member. | **Weaker:** a member is now refused once, which a new test pins. |
-| Five tests of the scheduler's waits for a close | They went with that code. | Fair. The cases of the same stories are unchanged, and hold. |
 | `librdkafka_is_held_to_its_quotas` | Split in two | **Weaker** under the old load, where requests may time out. It now checks offsets too. |
 | Every test on real processes that kills one broker | Unchanged, but its logs now have a memo. | **Gentler:** that restart no longer makes suspects. Power cuts, the cases' blackouts, every second crash of the storm and the scripts still do. |
 | The simulator's 15 s | They count only once every holder is up or given up. | Weaker by design, and no wider than the rule. 40% of the seeds without forgetful disks have the setting. |
@@ -808,8 +807,8 @@ An independent check read the differences of the test folders, the cases, the st
 | `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | As strict, for the opposite demand. (An independent check, by reading.) |
 | `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | As strict: the premise is narrower, and the limits stay. (An independent check, by reading.) |
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
-| `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | Not yet checked. |
-| `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | Not yet checked. |
+| `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
+| `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Stricter. (An independent check, by reading.) |
 
 ## Turns without pairs
@@ -826,20 +825,20 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| Three tests of the random leap, in `failover` | The leap is gone. Three others demand that epochs never fall, and the scripts in `histories.rs` that histories are told apart. | Not yet checked. |
+| Three tests of the random leap, in `failover` | The leap is gone. Three others demand that epochs never fall, and the scripts in `histories.rs` that histories are told apart. | Fair. (An independent check, by reading.) |
 | The lineage's tests of absentees and of a take-over's reports | Those guesses are gone. Two scripts demand no false alarm, and that a removed log stays until it has been compared. | Not yet checked. |
-| Five tests of waits in `hang_ups`, and four in `warrants` | Those waits are gone. Tests of the probe and the fences take their place. | Not yet checked. |
-| `late_commits` | A member's late commit may now be refused, where it had to be dropped. | Not yet checked. |
-| `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | Not yet checked. |
-| The model of histories | Its assumption left out records that were read but not acknowledged ([why](histories.md#wrong-guesses)). | Not yet checked. |
-| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. The late mount also sets `min.insync.replicas`, since it writes while a broker is down (9455). | Not yet checked. |
-| The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | Not yet checked. |
-| The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Not yet checked. |
-| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Not yet checked. |
-| The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Not yet checked. |
-| `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | Not yet checked. |
-| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict, for the opposite demand. (An independent check, by reading.) |
-| The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | Not yet checked. |
+| Five tests of waits in `hang_ups`, and four in `warrants` | Those waits are gone. Tests of the probe and the fences take their place. | Fair: the cases of those stories still hold. (An independent check, by reading.) |
+| `late_commits` | A member's late commit may now be refused, where it had to be dropped. | As strict: it must still not take effect. (An independent check, by reading.) |
+| `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | **Weaker,** and stated as a limit. (An independent check, by reading.) |
+| The model of histories | Its assumption left out records that were read but not acknowledged ([why](histories.md#wrong-guesses)). | **Weaker,** since it assumes more, but only after a revert. (An independent check, by reading.) |
+| The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. The late mount also sets `min.insync.replicas`, since it writes while a broker is down (9455). | Fair: seed 5304 showed the same. (An independent check, by reading.) |
+| The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | **Weaker,** but only for messages that no real connection delivers. Without it, 3 of 1,500 seeds failed [despite a fix](check-of-waits-and-histories.md#found). (An independent check, by reading.) |
+| The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Fair, though it goes partly by what brokers believe. It shows that wrong clocks can delay a deletion. (An independent check, by reading.) |
+| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Fair: each excuse is tied to that machine or topic. (An independent check, by reading.) |
+| The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Fair: it narrows only a demand that `cfeff3c` did not make. (An independent check, by reading.) |
+| `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | As strict. (An independent check, by reading.) |
+| `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict. (An independent check, by reading.) |
+| The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | **Weaker:** any broker may then exit so, for the rest of the seed. (An independent check, by reading.) |
 
 ## What we learnt
 
