@@ -1,7 +1,7 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Drive, JobKind, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Cut, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
@@ -199,7 +199,11 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
 #[test]
 fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
     apart(async |sim| {
-        let (partition, _) = write_one_offset_twice(sim, &[A, B]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(A);
+        producer.write().await;
+        sim.filter(&sim.all_but(&[A]), &[A], Cut::Udp);
+        sim.revert(&snapshot);
         let asked = partition.clone();
         sim.spawn(async move |sim| {
             loop {
@@ -208,7 +212,8 @@ fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() 
             }
         });
         sim.delay_jobs(A, JobKind::Journal, ms(100));
-        sim.resume(B);
+        sim.sleep(secs(2)).await;
+        sim.heal();
         sim.sleep(secs(5)).await;
         assert_eq!(sim.log_of(A, &partition).unwrap().committed, 2);
     });
