@@ -1,7 +1,7 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Cut, Drive, JobKind, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Cut, Drive, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
@@ -195,7 +195,7 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
     });
 }
 
-/// B can say that the metadata has not changed before its log has been looked at. Each answer is checked as it comes.
+/// B says that the metadata has not changed, while it has yet to show its last batch. Each answer is checked as it comes.
 #[test]
 fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
     apart(async |sim| {
@@ -203,7 +203,10 @@ fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() 
         let snapshot = sim.copy_disks(A);
         producer.write().await;
         sim.filter(&sim.all_but(&[A]), &[A], Cut::Udp);
+        sim.cut(&[A], &[B]);
         sim.revert(&snapshot);
+        sim.expect(FAILOVER, "it is back", || sim.log_of(A, &partition).is_some()).await;
+        sim.timeout(ms(20), sim.scribble(&partition, 1)).await;
         let asked = partition.clone();
         sim.spawn(async move |sim| {
             loop {
@@ -211,7 +214,8 @@ fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() 
                 sim.sleep(ms(1)).await;
             }
         });
-        sim.delay_jobs(A, JobKind::Journal, ms(100));
+        sim.mend(&[A], &[B]);
+        sim.filter(&[B], &[A], Cut::Udp);
         sim.sleep(secs(2)).await;
         sim.heal();
         sim.sleep(secs(5)).await;
