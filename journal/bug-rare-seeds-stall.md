@@ -50,3 +50,8 @@ We have not changed it.
 **Both copies were restored** (7311999 at `4cce615`, not mended). Both disks of a partition with two copies were put back, and it then had no leader. By its trace, that is the documented wait for `shoal force-leader`, which the run gave to other partitions only. We have not shown that.
 
 **A take-over was declined** (95002924, in a working tree that is gone). The seed passes at `d6bdc8e`, so we could not trace it. The refusal is by design, and names the term with which to try again.
+
+## Seed 505849, at `af575cf4`
+
+It fails, and is not mended. Large packets to one broker are lost throughout, so its link hangs for 3 s now and then. A partition of two copies that it leads took writes between the hangs, and none that we saw waited 4 s.
+The check counts a link as hung for some time after each hang, joins those spells, and finds no working leader for 15 s. It is open whether the check or the leader should give way.

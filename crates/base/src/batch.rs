@@ -189,15 +189,14 @@ impl Deref for Batch {
 #[derive(Clone, Debug)]
 pub struct NewBatch {
     bytes: Vec<u8>,
-    /// As its client sent it, before it was recompressed or given the broker's time.
-    pub sent_checksum: Option<u32>,
+    /// What its client sent, if it has been recompressed.
+    pub as_sent: Option<Box<Self>>,
 }
 
 impl NewBatch {
     /// Copies the batch at the front of `bytes`.
     pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
-        let bytes = bytes[..verified_size(bytes)?].to_vec();
-        Ok(Self { sent_checksum: Some(header_of(&bytes).checksum()), bytes })
+        Ok(Self { bytes: bytes[..verified_size(bytes)?].to_vec(), as_sent: None })
     }
 
     /// Wraps `count` records that are already encoded, and not compressed.
@@ -218,7 +217,7 @@ impl NewBatch {
         bytes.put_i32(sequence.map_or(-1, |sequence| sequence.first));
         bytes.put_i32(count);
         bytes.put_slice(records);
-        let mut batch = Self { bytes, sent_checksum: None };
+        let mut batch = Self { bytes, as_sent: None };
         batch.seal();
         batch
     }
@@ -239,6 +238,12 @@ impl NewBatch {
     pub fn set_log_append_time(&mut self, unix_ms: i64) {
         self.bytes[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
         self.set_max_timestamp(unix_ms);
+    }
+
+    /// Undoes [`Self::set_log_append_time`].
+    pub fn set_create_time(&mut self, max_timestamp: i64) {
+        self.bytes[ATTRIBUTES + 1] &= !LOG_APPEND_TIME;
+        self.set_max_timestamp(max_timestamp);
     }
 
     pub fn set_max_timestamp(&mut self, unix_ms: i64) {

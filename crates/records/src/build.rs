@@ -75,7 +75,7 @@ pub fn recompress(batch: &NewBatch, compression: Compression) -> Result<NewBatch
     }
     let mut recompressed =
         NewBatch::copy_from(&refill(batch, compression, &plain, batch.header().record_count()))?;
-    recompressed.sent_checksum = batch.sent_checksum;
+    recompressed.as_sent = batch.as_sent.clone().or_else(|| Some(batch.clone().into()));
     Ok(recompressed)
 }
 

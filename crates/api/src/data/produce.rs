@@ -209,7 +209,9 @@ impl Entry {
         };
         let recompressed = target.reach(batch);
         self.has_outgrown = recompressed.is_none();
-        recompressed.map_or(0, |new| new.len().saturating_sub(mem::replace(batch, new).len()))
+        let Some(recompressed) = recompressed else { return 0 };
+        *batch = recompressed;
+        batch.len()
     }
 
     fn append(

@@ -61,6 +61,7 @@ fn they_are_one_also_if_the_topic_has_since_got_a_codec_or_another_type_of_times
     retry_after_the_deletion(&[], &[("compression.type", "zstd")]);
     retry_after_the_deletion(&[], &brokers_time);
     retry_after_the_deletion(&brokers_time, &[]);
+    retry_after_the_deletion(&brokers_time, &[brokers_time[0], ("compression.type", "zstd")]);
 }
 
 /// A known bug: `journal/bug-retry-across-a-change-of-form.md`.

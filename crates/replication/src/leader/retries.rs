@@ -110,14 +110,16 @@ impl Leader {
 
 /// The topic's codec or its type of timestamps may have changed since the original was stored.
 fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
-    let with_its_time = || {
+    let fits = |batch: &NewBatch| original.checksum.is_some_and(|it| it.get() == batch.header().checksum());
+    let fits_with = |date: fn(&mut NewBatch, i64)| {
         let mut as_then = batch.clone();
-        as_then.set_log_append_time(original.max_timestamp);
-        as_then.header().checksum()
+        date(&mut as_then, original.max_timestamp);
+        fits(&as_then)
     };
-    original.checksum.map(|it| it.get()).is_some_and(|it| {
-        it == batch.header().checksum() || Some(it) == batch.sent_checksum || it == with_its_time()
-    })
+    fits(batch)
+        || fits_with(NewBatch::set_log_append_time)
+        || fits_with(NewBatch::set_create_time)
+        || batch.as_sent.as_ref().is_some_and(|as_sent| has_checksum_of(as_sent, original))
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.

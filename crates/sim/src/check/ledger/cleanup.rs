@@ -31,9 +31,11 @@ impl Ledger {
 
     /// Whether batches were recompressed, and their retries have since been given another form.
     pub fn has_left_a_codec(&self, partition: &TopicPartition) -> bool {
-        let form = |term: &Term| (term.cleanup.recompression, term.cleanup.bears_brokers_time);
         let mut changes = self.terms.of(&partition.topic).windows(2);
-        changes.any(|it| it[0].cleanup.recompression.is_some() && form(&it[0]) != form(&it[1]))
+        changes.any(|it| {
+            it[0].cleanup.recompression.is_some()
+                && it[0].cleanup.recompression != it[1].cleanup.recompression
+        })
     }
 
     pub fn was_ever_compacted(&self, partition: &TopicPartition) -> bool {
