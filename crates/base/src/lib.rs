@@ -49,3 +49,10 @@ pub use version::{Version, Versions};
 pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
+
+/// The same as of these pieces joined.
+pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    pieces.for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
+}

@@ -3,6 +3,7 @@
 
 use bytes::{Buf, Bytes};
 use shoal_base::{Batch, BatchError, BatchHeader, Frame, PartitionId, Threshold, mark, threshold};
+use shoal_storage::Store;
 
 use crate::message::Message;
 
@@ -13,12 +14,15 @@ const SHARED_FROM: Threshold<usize> = threshold!("replication: bytes of a shared
 pub const LARGEST_FRAME: usize = 128 << 20;
 /// A frame of this length takes no further message.
 const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 8 << 20, 256);
+/// A frame begins with room for twice the last, up to this.
+const MOST_RESERVED: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct FrameWriter {
     full: Vec<Frame>,
     frame: Frame,
     tail: Vec<u8>,
+    last_tail_bytes: usize,
 }
 
 impl FrameWriter {
@@ -27,7 +31,10 @@ impl FrameWriter {
             self.close_tail();
             self.full.push(std::mem::take(&mut self.frame));
         }
-        postcard::to_io(message, &mut self.tail).expect("a vector takes any message");
+        if self.tail.is_empty() {
+            self.tail.reserve((2 * self.last_tail_bytes).clamp(256, MOST_RESERVED));
+        }
+        self.tail = shoal_base::encode_onto(std::mem::take(&mut self.tail), message);
     }
 
     pub fn batch(&mut self, batch: &Batch) {
@@ -48,8 +55,8 @@ impl FrameWriter {
 
     fn close_tail(&mut self) {
         if !self.tail.is_empty() {
-            let next = Vec::with_capacity(self.tail.len().next_power_of_two().clamp(256, SHARED_FROM.get()));
-            self.frame.push(std::mem::replace(&mut self.tail, next).into());
+            self.last_tail_bytes = self.tail.len();
+            self.frame.push(std::mem::take(&mut self.tail).into());
         }
     }
 }
@@ -91,7 +98,8 @@ impl FrameReader {
     }
 
     pub fn batch(&mut self) -> Result<Batch, BadFrame> {
-        if BatchHeader::read(&self.0)?.size() >= SHARED_FROM.get() {
+        let size = BatchHeader::read(&self.0)?.size();
+        if size >= SHARED_FROM.get() || Store::copies_batch_of(size) {
             return Ok(Batch::split_from(&mut self.0)?);
         }
         let batch = Batch::copy_from(&self.0)?;

@@ -7,8 +7,8 @@ use shoal_base::Frame;
 use super::Secret;
 use super::secret::TAG_BYTES;
 
-/// A frame of one piece that is this long may be on its way to many peers, and is not copied for each.
-const UNCOPIED_BYTES: usize = 64 << 10;
+/// A frame of one piece that is this long gets its tag as a second piece.
+const UNCOPIED_BYTES: usize = 8 << 10;
 
 pub struct Seal {
     key: Secret,

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use shoal_base::crc32c;
+use shoal_base::{crc32c, crc32c_of_pieces};
 use shoal_disk::{BLOCK, Blocks, File};
 
 const HEADER: usize = 16;
@@ -66,14 +66,21 @@ pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Re
     Ok(bytes)
 }
 
-pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {
-    let len = u32::try_from(payload.len()).expect("frames are closed long before this");
-    let header = Header { number, len, checksum: crc32c(payload) }.to_bytes();
-    blocks.prepare(payload.len() + payload.len().div_ceil(PAYLOAD) * HEADER);
-    for (block, part) in blocks.chunks_mut(BLOCK).zip(payload.chunks(PAYLOAD)) {
-        block[..HEADER].copy_from_slice(&header);
-        block[HEADER..][..part.len()].copy_from_slice(part);
-    }
+pub(super) fn encode(number: u64, payload: &[&[u8]], blocks: &mut Blocks) {
+    let size: usize = payload.iter().map(|piece| piece.len()).sum();
+    blocks.prepare(size + size.div_ceil(PAYLOAD) * HEADER);
+    let mut copied = 0;
+    let checksum = crc32c_of_pieces(payload.iter().copied().inspect(|&(mut rest)| {
+        while !rest.is_empty() {
+            let part;
+            (part, rest) = rest.split_at(rest.len().min(PAYLOAD - copied % PAYLOAD));
+            blocks[position_of(copied) as usize..][..part.len()].copy_from_slice(part);
+            copied += part.len();
+        }
+    }));
+    let len = u32::try_from(size).expect("frames are closed long before this");
+    let header = Header { number, len, checksum }.to_bytes();
+    blocks.chunks_mut(BLOCK).for_each(|block| block[..HEADER].copy_from_slice(&header));
 }
 
 pub(super) fn payload_of(block: &[u8]) -> &[u8] {

@@ -5,6 +5,7 @@
 //! changes no file size costs a third as much. A frame full of large batches goes to a [`shared`] file instead.
 
 mod frame;
+mod payload;
 mod reach;
 mod reader;
 mod receipt;
@@ -18,18 +19,17 @@ use std::io;
 use std::mem;
 use std::time::Duration;
 
-use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Moment, Threshold, Version, mark, threshold};
-use shoal_disk::{BLOCK, Disk, Reserve};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
+use self::payload::Payload;
 use self::reach::Reach;
 use self::receipt::Receipts;
 pub(crate) use self::replay::Replay;
 pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
-use self::write::Buffers;
 pub(crate) use self::write::Write;
 use crate::change::{Change, Entry};
 use crate::limits::Limits;
@@ -45,8 +45,8 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
-/// A frame starts with room for as many entries as the last had, up to this.
-const MOST_RESERVED_ENTRIES: usize = 1024;
+/// Two take turns, and large batches are in neither.
+const LARGEST_KEPT_PAYLOAD: usize = 2 << 20;
 
 /// A place in the order of changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,7 +104,7 @@ struct Frame {
     size: u64,
     is_shared: bool,
     needs_receipt: bool,
-    entries: Vec<Entry>,
+    payload: Payload,
     weight: u64,
     last: Ticket,
 }
@@ -128,7 +128,7 @@ pub(crate) struct Journal {
     last_with_records: u64,
     /// Bytes of frames since the last checkpoint began.
     length: u64,
-    gathering: Vec<Entry>,
+    gathering: Payload,
     gathered_weight: u64,
     /// For the frame that is gathering.
     needs_receipt: bool,
@@ -146,7 +146,8 @@ pub(crate) struct Journal {
     retry_at: Option<Moment>,
     measure_at: Moment,
     hint_at: Moment,
-    buffers: Buffers,
+    blocks: Blocks,
+    spare_payload: Vec<u8>,
     written: Ticket,
     synced: Ticket,
 }
@@ -164,7 +165,7 @@ impl Journal {
             last_synced: next.number - 1,
             last_with_records: 0,
             length,
-            gathering: Vec::new(),
+            gathering: Payload::default(),
             gathered_weight: 0,
             needs_receipt: false,
             receipts: Receipts::default(),
@@ -177,7 +178,8 @@ impl Journal {
             retry_at: None,
             measure_at: Moment::START,
             hint_at: Moment::START + HINT_EVERY,
-            buffers: Buffers::default(),
+            blocks: Blocks::default(),
+            spare_payload: Vec::new(),
             written: Ticket::default(),
             synced: Ticket::default(),
         }
@@ -186,7 +188,7 @@ impl Journal {
     pub fn push(&mut self, entry: Entry) {
         self.gathered_weight += entry.1.weight();
         self.weight += entry.1.weight();
-        self.gathering.push(entry);
+        self.gathering.push(entry, self.limits.large_batch);
         self.written.0 += 1;
         if self.gathered_weight >= FRAME_WEIGHT.get() {
             mark!("storage: a frame is closed by its size");
@@ -321,17 +323,14 @@ impl Journal {
             return None;
         };
         self.in_flight = true;
-        let (prepared, buffers) = (self.prepared[frame.mark.file], mem::take(&mut self.buffers));
+        let (prepared, blocks) = (self.prepared[frame.mark.file], mem::take(&mut self.blocks));
         let (named, growth) = (self.named, self.limits.journal_growth);
         let must_measure = self.measure_at <= now;
         if must_measure {
             self.measure_at = now + MEASURE_EVERY;
         }
         // A high watermark follows the last records of a log that falls quiet.
-        let must_hint = frame.entries.iter().any(|(_, change)| match change {
-            Change::Append { .. } => self.hint_at <= now,
-            change => matches!(change, Change::Commit(_)),
-        });
+        let must_hint = frame.payload.has_commit || frame.payload.has_records && self.hint_at <= now;
         if must_hint {
             self.hint_at = now + HINT_EVERY;
         }
@@ -340,7 +339,7 @@ impl Journal {
             prepared,
             named,
             growth,
-            buffers,
+            blocks,
             reserve: reserve.clone(),
             memo: memo.clone(),
             last_resort: self.limits.last_resort(),
@@ -364,8 +363,8 @@ impl Journal {
         }
         (self.named, self.receipts, self.marked) = (write.named, write.receipts, write.marked);
         self.short_of.take_if(|_| write.has_noted_shortness);
-        if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
-            self.buffers = write.buffers;
+        if write.blocks.capacity() <= LARGEST_KEPT_BUFFER {
+            self.blocks = write.blocks;
         }
         if let Some(trouble) = write.trouble {
             self.waiting.push_front(write.frame);
@@ -373,32 +372,34 @@ impl Journal {
             return Err(trouble);
         }
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
-        let Frame { mark, size, is_shared, entries, weight, last, .. } = write.frame;
-        if entries.iter().any(|(_, change)| matches!(change, Change::Append { .. })) {
+        let Frame { mark, size, is_shared, mut payload, weight, last, .. } = write.frame;
+        if payload.has_records {
             self.last_with_records = mark.number;
         }
         self.weight -= weight;
         self.synced = self.synced.max(last);
-        Ok(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) })
+        self.spare_payload = payload.take_buffer();
+        self.spare_payload.clear();
+        self.spare_payload.shrink_to(LARGEST_KEPT_PAYLOAD);
+        Ok(Written { large: payload.large, shared_at: is_shared.then_some((mark.shared, size)) })
     }
 
     fn close_frame(&mut self) {
         if self.gathering.is_empty() {
             return;
         }
-        let next = Vec::with_capacity(self.gathering.len().next_power_of_two().min(MOST_RESERVED_ENTRIES));
-        let (entries, weight) =
-            (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
-        let payload = serialized_size(&entries).expect("our own types always encode");
+        let next = Payload::reusing(mem::take(&mut self.spare_payload));
+        let (mut payload, weight) = (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
+        payload.close();
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
-        let is_shared = self.next.number > 1 && shared::is_worth_sharing(&entries, payload, &self.limits);
+        let is_shared = self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits);
         if is_shared && self.next.shared.position >= self.limits.shared_file {
             mark!("storage: a shared file is full");
             self.next = self.next.in_next_shared_file();
         }
-        let (mark, size) = (self.next, frame::size_for(payload));
+        let (mark, size) = (self.next, frame::size_for(payload.len()));
         let (needs_receipt, last) = (mem::take(&mut self.needs_receipt), self.written);
-        self.waiting.push_back(Frame { mark, size, is_shared, needs_receipt, entries, weight, last });
+        self.waiting.push_back(Frame { mark, size, is_shared, needs_receipt, payload, weight, last });
         self.next = mark.after(size, is_shared);
         self.length += size;
     }

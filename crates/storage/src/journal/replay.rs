@@ -12,7 +12,8 @@ use shoal_disk::{BLOCK, Blocks, Disk, File};
 use super::reach::Reach;
 use super::reader::Reader;
 use super::receipt::Receipts;
-use super::{FILES, Journal, Mark, SharedFile, Written};
+use super::shared::Replayed;
+use super::{FILES, Journal, Mark, SharedFile};
 use crate::limits::Limits;
 use crate::lost::{self, LostFile};
 use crate::segment::blames_the_file;
@@ -69,7 +70,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Fails if the frame may lie in a place that cannot be read.
-    pub fn next_frame(&mut self) -> io::Result<Option<Written>> {
+    pub fn next_frame(&mut self) -> io::Result<Option<Replayed>> {
         let next = self.next;
         let places = [(next, false), (next, true), (next.in_next_shared_file(), true)];
         let other_file = (next.file == self.first.file).then_some((next.in_other_file(), false));
@@ -90,7 +91,7 @@ impl<'a> Replay<'a> {
             self.length += size;
             let entries =
                 shoal_base::decode(&payload).map_err(|_| io::Error::other(crate::OtherVersion("journal")))?;
-            return Ok(Some(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) }));
+            return Ok(Some(Replayed { entries, len: payload.len(), shared_at: is_shared.then_some((mark.shared, size)) }));
         }
         not_found
     }

@@ -8,13 +8,13 @@ use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, PartitionId};
 use shoal_disk::File;
 
 use super::frame;
-use crate::change::{Change, Entry};
+use super::payload::{Large, Payload};
+use crate::change::Entry;
 use crate::limits::Limits;
 
 const PREFIX: &str = "journal-shared-";
@@ -77,20 +77,34 @@ impl Cursor {
     }
 }
 
-fn large_batch<'a>((_, change): &'a Entry, limits: &Limits) -> Option<&'a Batch> {
-    let Change::Append { batch, .. } = change else { return None };
-    Some(&batch.0).filter(|batch| batch.len() as u64 >= limits.large_batch)
+/// The rest of a shared frame is still copied to segments, and here it is waste.
+pub(super) fn is_worth_sharing(payload: &Payload, limits: &Limits) -> bool {
+    payload.len() as u64 >= limits.large_frame && payload.large_bytes >= payload.len() / 8 * 7
 }
 
-/// The rest of a shared frame is still copied to segments, and here it is waste.
-pub(super) fn is_worth_sharing(entries: &[Entry], payload: usize, limits: &Limits) -> bool {
-    let large = || entries.iter().filter_map(|entry| large_batch(entry, limits)).map(|batch| batch.len());
-    payload as u64 >= limits.large_frame && large().sum::<usize>() >= payload / 8 * 7
+/// A frame as a start finds it.
+pub(crate) struct Replayed {
+    pub entries: Vec<Entry>,
+    pub(super) len: usize,
+    pub(super) shared_at: Option<(Cursor, u64)>,
+}
+
+impl Replayed {
+    pub fn into_written(self, limits: &Limits) -> Written {
+        let mut payload = Payload::default();
+        if self.shared_at.is_some() && !self.entries.is_empty() {
+            self.entries.into_iter().for_each(|entry| payload.push(entry, limits.large_batch));
+            payload.close();
+        }
+        // If an earlier format encoded it otherwise, the batches lie elsewhere, and are better written again.
+        let large = if payload.len() == self.len { payload.large } else { Vec::new() };
+        Written { large, shared_at: self.shared_at }
+    }
 }
 
 /// A frame that is safely stored, and where if it is shared.
 pub(crate) struct Written {
-    pub entries: Vec<Entry>,
+    pub(super) large: Vec<Large>,
     pub(super) shared_at: Option<(Cursor, u64)>,
 }
 
@@ -101,15 +115,11 @@ impl Written {
     }
 
     /// The batches that need not be written again.
-    pub fn spots(&self, limits: &Limits) -> Vec<(PartitionId, &Batch, Spot)> {
-        let Some((at, _)) = self.shared_at else { return Vec::new() };
-        let mut end = serialized_size(&self.entries.len()).expect("our own types always encode");
-        let spots = self.entries.iter().filter_map(|entry| {
-            end += serialized_size(entry).expect("our own types always encode");
-            let batch = large_batch(entry, limits)?;
-            let position = u32::try_from(at.position + frame::position_of(end - batch.len())).ok()?;
-            Some((entry.0, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
-        });
-        spots.collect()
+    pub fn spots(&self) -> impl Iterator<Item = (PartitionId, &Batch, Spot)> {
+        self.large.iter().filter_map(|Large { id, batch, position }| {
+            let (at, _) = self.shared_at?;
+            let position = u32::try_from(at.position + frame::position_of(*position)).ok()?;
+            Some((*id, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
+        })
     }
 }

@@ -11,24 +11,12 @@ use crate::identity::Identity;
 use crate::memo::Memo;
 use crate::trouble::Trouble;
 
-#[derive(Default)]
-pub(super) struct Buffers {
-    payload: Vec<u8>,
-    blocks: Blocks,
-}
-
-impl Buffers {
-    pub fn capacity(&self) -> usize {
-        self.blocks.capacity()
-    }
-}
-
 pub(crate) struct Write {
     pub(super) frame: Frame,
     pub(super) prepared: u64,
     pub(super) named: Option<SharedFile>,
     pub(super) growth: u64,
-    pub(super) buffers: Buffers,
+    pub(super) blocks: Blocks,
     pub(super) reserve: Reserve,
     pub(super) memo: Memo,
     /// The part of the reserve that a shared frame must leave.
@@ -65,10 +53,7 @@ impl Write {
                 return;
             }
         }
-        let Buffers { payload, blocks } = &mut self.buffers;
-        payload.clear();
-        postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");
-        frame::encode(self.frame.mark.number, payload, blocks);
+        frame::encode(self.frame.mark.number, &self.frame.payload.pieces(), &mut self.blocks);
         let (reserve, is_shared) = (self.reserve.clone(), self.frame.is_shared);
         let keep = if is_shared { self.last_resort } else { 0 };
         let mut attempts = 0;
@@ -109,13 +94,13 @@ impl Write {
             self.must_measure = true;
         }
         // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.
-        file.write_through(position, &self.buffers.blocks).map_err(Trouble::of_write)
+        file.write_through(position, &self.blocks).map_err(Trouble::of_write)
     }
 
     fn append(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
         let at = self.frame.mark.shared;
         let file = self.reserve.open(disk, &at.file.name()).map_err(Trouble::Passing)?;
-        file.write_through(at.position, &self.buffers.blocks).map_err(Trouble::of_write)?;
+        file.write_through(at.position, &self.blocks).map_err(Trouble::of_write)?;
         if self.named != Some(at.file) {
             disk.sync_names().map_err(Trouble::Fatal)?;
             self.named = Some(at.file);

@@ -30,6 +30,7 @@ use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry};
+pub(crate) use self::tail::PACKED_BELOW;
 use self::tail::Tail;
 pub(crate) use self::tiers::{Tier, TierBytes};
 use crate::change::{Change, Stored};

@@ -154,8 +154,13 @@ impl Store {
         }
     }
 
+    /// Whether [`Self::append`] copies a batch of this size, and keeps no hold on its memory.
+    pub fn copies_batch_of(bytes: usize) -> bool {
+        bytes < crate::log::PACKED_BELOW.get()
+    }
+
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
-    /// It stays in memory for a while, so it should not share a much larger buffer.
+    /// Unless it is copied, it stays in memory for a while, and should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let log = &self.logs[&id];
         let (committed, arrived) = (log.committed(), log.arrival_of(&batch, self.timekeeper.time(now)));

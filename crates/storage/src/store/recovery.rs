@@ -156,7 +156,7 @@ impl Store {
                 let useless = store.apply(*id, change);
                 store.remove_when_synced(useless);
             }
-            store.note_written(&written);
+            store.note_written(&written.into_written(&store.limits));
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }

@@ -29,7 +29,7 @@ impl Store {
 
     pub(super) fn note_written(&mut self, frame: &Written) {
         self.sharing.sizes.extend(frame.extent());
-        for (id, batch, spot) in frame.spots(&self.limits) {
+        for (id, batch, spot) in frame.spots() {
             if let Some(log) = self.logs.get_mut(&id) {
                 mark!("storage: a large batch is written once");
                 self.sharing.bytes_written_once += batch.len() as u64;
