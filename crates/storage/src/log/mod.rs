@@ -2,6 +2,7 @@
 
 mod ages;
 mod arrivals;
+mod by_producer;
 mod cleaning;
 mod damage;
 mod epochs;
