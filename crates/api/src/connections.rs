@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, ProducerOwner, earliest};
+use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
 use shoal_metadata::{Issued, QuotaKey};
 use shoal_wire::{Encodable, Header, Writer};
 
@@ -86,12 +86,17 @@ struct Connection {
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
+    asked: u64,
     answered: u64,
-    /// A place for each unanswered request. The first is never filled: its reply leaves at once.
-    replies: VecDeque<Option<Frame>>,
+    /// The replies that wait for an earlier one, each in its place behind the oldest unanswered request.
+    early: VecDeque<Option<Frame>>,
 }
 
 impl Connection {
+    fn awaits_answer(&self) -> bool {
+        self.answered < self.asked
+    }
+
     fn look_up_quotas(&mut self, throttles: &Throttles, request: &Request) {
         let user = self.logged_in_as.as_deref().or(self.origin.certificate.as_deref());
         throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
@@ -100,7 +105,7 @@ impl Connection {
 
 #[derive(Default)]
 pub(crate) struct Connections {
-    open: FxHashMap<ConnectionId, Connection>,
+    open: FxHashMap<ConnectionId, Box<Connection>>,
     /// When to hang up on each connection that was meant for another broker, soonest first.
     misrouted: VecDeque<(Moment, ConnectionId)>,
     /// Whether a connection has opened or closed since their addresses were last asked for.
@@ -128,10 +133,15 @@ impl Connections {
             given_up: GivenUp::default(),
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
+            asked: 0,
             answered: 0,
-            replies: VecDeque::new(),
+            early: VecDeque::new(),
         };
-        self.open.insert(id, connection);
+        self.open.insert(id, Box::new(connection));
+    }
+
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.open.get(&id).into_iter().for_each(|connection| prefetch_value::<Connection>(connection));
     }
 
     pub fn len(&self) -> usize {
@@ -161,8 +171,8 @@ impl Connections {
             }
         };
         connection.look_up_quotas(&self.throttles, request);
-        let turn = connection.answered + connection.replies.len() as u64;
-        connection.replies.push_back(None);
+        let turn = connection.asked;
+        connection.asked += 1;
         let present_at = echo.map_or(0, |_| connection.fence.present.index);
         let listener = connection.origin.listener;
         Some(Responder {
@@ -183,7 +193,7 @@ impl Connections {
 
     /// Finds out whether the client still waits for its only open request. If so, [`Self::next_present`] will tell.
     pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
-        let Some(connection) = self.open.get_mut(&id).filter(|it| !it.replies.is_empty()) else { return };
+        let Some(connection) = self.open.get_mut(&id).filter(|it| it.awaits_answer()) else { return };
         connection.fence.add_probe(probe);
         let sends = probe.sends_first_byte && !std::mem::replace(&mut connection.has_sent_first_byte, true);
         self.outputs.push(Output::Probe(id, sends.then(Frame::first_byte)));
@@ -199,7 +209,7 @@ impl Connections {
     pub fn next_present(&mut self, now: Moment) -> Option<(ConnectionId, Point)> {
         loop {
             let id = self.acknowledged.take_due(now)?;
-            let waiting = self.open.get_mut(&id).filter(|it| !it.replies.is_empty());
+            let waiting = self.open.get_mut(&id).filter(|it| it.awaits_answer());
             if let Some(present) = waiting.and_then(|connection| connection.fence.note_present()) {
                 return Some((id, present));
             }
@@ -274,9 +284,13 @@ impl Connections {
             };
             frame = rest;
         }
-        connection.replies[place as usize] = Some(frame);
-        while let Some(frame) = connection.replies.front_mut().and_then(Option::take) {
-            connection.replies.pop_front();
+        let mut next = Some(frame);
+        if let Some(place) = (place as usize).checked_sub(1) {
+            connection.early.resize(connection.early.len().max(place + 1), None);
+            connection.early[place] = next.take();
+        }
+        while let Some(frame) = next {
+            next = connection.early.pop_front().flatten();
             connection.answered += 1;
             self.outputs.push(Output::Reply(to.connection, frame));
         }
@@ -288,7 +302,8 @@ impl Connections {
     /// Answers the only open request with nothing. Its own answer is dropped, whenever that comes.
     pub fn give_up(&mut self, id: ConnectionId) {
         let Some(connection) = self.open.get_mut(&id) else { return };
-        if connection.replies.pop_front().is_some() {
+        if connection.awaits_answer() {
+            connection.early.pop_front();
             connection.answered += 1;
             self.outputs.push(Output::Reply(id, Frame::default()));
         }

@@ -160,6 +160,11 @@ impl Api {
         self.connections.open(connection, origin, rights, opened);
     }
 
+    /// A hint that a request of this connection will soon come.
+    pub fn expect(&self, connection: ConnectionId) {
+        self.connections.prefetch(connection);
+    }
+
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
         self.probed.remove(&connection);

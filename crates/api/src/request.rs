@@ -36,8 +36,9 @@ pub struct Request {
 pub(crate) struct Unparsed<'a> {
     pub header: Header,
     pub body: Reader<'a>,
-    /// The whole frame, so that what is parsed can share its bytes.
-    pub frame: &'a Bytes,
+    pub frame: &'a [u8],
+    /// For a part of the frame that is to outlast the parsing.
+    pub keep: &'a dyn Fn(&[u8]) -> Bytes,
     pub longest_field: usize,
     pub is_overdue: &'a dyn Fn() -> bool,
 }
@@ -45,13 +46,22 @@ pub(crate) struct Unparsed<'a> {
 impl Request {
     /// Decodes a frame, given without its length, and checks any records in it.
     pub fn parse(frame: Bytes) -> Result<Self, Malformed> {
-        Self::parse_until(frame, &|| false)
+        Self::parse_with(&frame, &|part| frame.slice_ref(part), &|| false)
     }
 
     /// The same, but refuses the compressed batches that are unchecked when `is_overdue` turns true. No other
     /// part of a request can take long for its size.
     pub fn parse_until(frame: Bytes, is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
-        let (header, client_id, body) = Header::read(&frame)?;
+        Self::parse_with(&frame, &|part| frame.slice_ref(part), is_overdue)
+    }
+
+    /// The same for a frame that stays where it is. A write copies its batches either way.
+    pub fn parse_in_place(frame: &[u8], is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
+        Self::parse_with(frame, &Bytes::copy_from_slice, is_overdue)
+    }
+
+    fn parse_with(frame: &[u8], keep: &dyn Fn(&[u8]) -> Bytes, is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
+        let (header, client_id, body) = Header::read(frame)?;
         let client_id = SmallVec::from_slice(&client_id[..client_id.len().min(table::LONGEST_CLIENT_NAME)]);
         let Some(api) = table::find(header) else {
             if header.key != ApiKey::ApiVersions {
@@ -70,7 +80,7 @@ impl Request {
                 is_followed: false,
             });
         };
-        let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
+        let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
         let echo_need = message.echo_need();
         Ok(Self {

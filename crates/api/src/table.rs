@@ -129,7 +129,7 @@ fn decode<R: shoal_wire::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, 
     if request.frame.len() > LONGEST_REQUEST {
         return Err(Malformed::LongRequest { limit: LONGEST_REQUEST });
     }
-    let body = request.frame.slice_ref(request.body.rest());
+    let body = (request.keep)(request.body.rest());
     shoal_wire::decode(body, request.header.version, request.longest_field)
 }
 

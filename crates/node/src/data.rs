@@ -225,6 +225,11 @@ impl DataPlane {
         }));
     }
 
+    /// See [`Api::expect`].
+    pub fn expect(&self, connection: ConnectionId) {
+        self.api.expect(connection);
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         earliest([self.api.deadline(), self.replicas.deadline(), self.new_clients_due()])
     }

@@ -29,7 +29,6 @@ mod log;
 pub mod lost;
 mod memo;
 mod mend;
-mod prefetch;
 mod probe;
 mod reads;
 mod replace;

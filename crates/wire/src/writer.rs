@@ -128,8 +128,11 @@ impl Writer {
     }
 
     pub fn finish(mut self) -> Frame {
-        if !self.tail.is_empty() {
-            self.done.push(self.tail.freeze());
+        match self.tail.len() {
+            0 => {}
+            // Bytes with no room to spare need no count of references, which costs more than so short a copy.
+            1..256 => self.done.push(Bytes::copy_from_slice(&self.tail)),
+            _ => self.done.push(self.tail.freeze()),
         }
         self.done
     }

@@ -68,7 +68,7 @@ enum Stage {
 
 impl Produce {
     pub fn parse(unparsed: Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed> {
-        let Unparsed { header, mut body, frame, longest_field, is_overdue } = unparsed;
+        let Unparsed { header, mut body, frame, longest_field, is_overdue, .. } = unparsed;
         if header.version < 3 {
             return Err(header.unsupported());
         }

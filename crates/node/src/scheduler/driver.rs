@@ -64,6 +64,8 @@ pub struct Lap {
 
 /// After an error the scheduler closes the connection.
 pub trait Driver<S> {
+    /// A hint that its requests will soon be handled.
+    fn expect(&self, _: ConnectionId) {}
     /// Reads once, or lends the socket to a thread that will.
     fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
     /// The oldest request that has been read whole.

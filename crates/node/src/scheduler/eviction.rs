@@ -63,6 +63,6 @@ impl<S: Socket> Scheduler<S> {
 
     /// The oldest comes first.
     fn connections_of(&self, tenant: TenantId) -> impl Iterator<Item = &Connection<S>> {
-        self.tenants[tenant].connections.iter().map(|id| &self.connections[self.slots[id]])
+        self.tenants[tenant].connections.iter().map(|id| &*self.connections[self.slots[id]])
     }
 }

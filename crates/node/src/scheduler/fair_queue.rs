@@ -150,6 +150,12 @@ impl FairQueue {
         self.tenants[key.tenant.0].lines.insert(line, self.connections[key.slot].tag + step);
     }
 
+    /// The slot that `pop` would give now.
+    pub fn peek(&self) -> Option<usize> {
+        let &(.., tenant) = self.order.waiting.first()?;
+        self.tenants[tenant].connections.waiting.first().map(|&(.., slot)| slot)
+    }
+
     pub fn pop(&mut self) -> Option<Key> {
         let tenant = TenantId(self.order.advance()?);
         let slot = self.tenants[tenant.0].connections.advance().expect("a tenant waits for a connection");

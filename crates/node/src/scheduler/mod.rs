@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, threshold};
+use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
 use shoal_view::{Load, Shedding};
 use slab::Slab;
 
@@ -99,7 +99,8 @@ impl IndexMut<Resource> for Queues {
 
 pub struct Scheduler<S> {
     limits: ClientLimits,
-    connections: Slab<Connection<S>>,
+    /// Boxed, so that where one lies is known without touching it.
+    connections: Slab<Box<Connection<S>>>,
     slots: FxHashMap<ConnectionId, usize>,
     tenants: Tenants,
     /// The connections of [`Tenant::Strangers`].
@@ -165,7 +166,7 @@ impl<S: Socket> Scheduler<S> {
             self.strangers.insert(id, socket.address());
         }
         let tenant = self.tenants.join(tenant, id);
-        let slot = self.connections.insert(Connection::new(now, id, tenant, socket));
+        let slot = self.connections.insert(Box::new(Connection::new(now, id, tenant, socket)));
         self.slots.insert(id, slot);
         self.settle(now, slot);
     }
@@ -198,6 +199,15 @@ impl<S: Socket> Scheduler<S> {
 
     pub fn socket(&self, id: ConnectionId) -> Option<&S> {
         Some(&self.connections[*self.slots.get(&id)?].socket)
+    }
+
+    /// A hint that these will soon be changed. Hints that are given together wait for memory together.
+    pub fn expect(&self, ids: impl Iterator<Item = ConnectionId>) {
+        ids.filter_map(|id| self.slots.get(&id)).for_each(|&slot| self.prefetch(slot));
+    }
+
+    fn prefetch(&self, slot: usize) {
+        prefetch_value::<Connection<S>>(&self.connections[slot]);
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &S> {
@@ -350,7 +360,7 @@ impl<S: Socket> Scheduler<S> {
     }
 
     fn priority(&self, now: Moment, slot: usize) -> Priority {
-        let Connection { allowance, last_cost, .. } = &self.connections[slot];
+        let Connection { allowance, last_cost, .. } = &*self.connections[slot];
         if self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
     }
 
@@ -362,7 +372,7 @@ impl<S: Socket> Scheduler<S> {
         let key = self.key(slot);
         match self.tenants[key.tenant].tenant {
             Tenant::Strangers => {
-                let Connection { socket, requests, .. } = &self.connections[slot];
+                let Connection { socket, requests, .. } = &*self.connections[slot];
                 self.queues[resource].push_in_line(key, line_of(socket.address(), *requests))
             }
             _ => self.queues[resource].push(key, priority),
@@ -393,7 +403,7 @@ impl<S: Socket> Scheduler<S> {
     fn leave_tenant(&mut self, slot: usize) {
         self.withdraw(slot);
         self.queues.0.iter_mut().for_each(|queue| queue.forget_connection(slot));
-        let Connection { id, tenant, .. } = self.connections[slot];
+        let Connection { id, tenant, .. } = *self.connections[slot];
         self.tenants[tenant].connections.remove(&id);
         self.strangers.remove(id);
     }

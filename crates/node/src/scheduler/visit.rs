@@ -81,6 +81,9 @@ impl<S: Socket> Scheduler<S> {
                 self.can_call() && (self.room_is_next || self.queues[Resource::Thread].is_empty());
             let resource = if is_called { Resource::Room } else { Resource::Thread };
             let key = self.dequeue(now, resource).expect("someone waits");
+            // Both arrive while the kernel reads this one's socket.
+            self.queues[resource].peek().into_iter().for_each(|next| self.prefetch(next));
+            driver.expect(self.connections[key.slot].id);
             let outcome = self.visit(now, key, is_called, driver);
             let Lap { here, elsewhere } = driver.lap(&mut self.connections[key.slot].socket);
             self.charge(now, key, here + OVERHEAD, elsewhere);

@@ -35,14 +35,14 @@ impl Client {
         }
     }
 
-    pub fn lend(&mut self) -> Box<Connection> {
+    pub fn lend(&mut self) -> Connection {
         let connection = self.connection.lend();
         self.lent_bytes = connection.held_bytes();
         self.lent_unwritten_bytes = connection.framed.unwritten_bytes();
         connection
     }
 
-    pub fn take_back(&mut self, now: Moment, connection: Box<Connection>) {
+    pub fn take_back(&mut self, now: Moment, connection: Connection) {
         if connection.framed.unwritten_bytes() < self.lent_unwritten_bytes {
             self.moved_at = now;
         }

@@ -37,12 +37,17 @@ impl Limits {
 
 /// Where requests go. Tests take the data plane's place.
 pub trait Plane {
+    fn expect(&self, _: ConnectionId) {}
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
 }
 
 impl Plane for DataPlane {
+    fn expect(&self, id: ConnectionId) {
+        DataPlane::expect(self, id);
+    }
+
     fn handle(&mut self, now: Now, input: DataInput) {
         DataPlane::handle(self, now, input);
     }
@@ -173,6 +178,7 @@ impl Clients {
     }
 
     pub fn take_back(&mut self, now: Moment, loan: Loan<Connection>) {
+        self.scheduler.expect(loan.ids().map(ConnectionId));
         for (id, connection) in loan.into_connections() {
             let id = ConnectionId(id);
             if let Some(mut client) = self.parting.lent.remove(&id) {
@@ -244,7 +250,7 @@ impl Clients {
         scratch: &mut Scratch,
         plane: &mut impl Plane,
         lends: bool,
-    ) -> Vec<(Task, Box<Connection>)> {
+    ) -> Vec<(Task, Connection)> {
         self.stopwatch.restart(clock::moment());
         let (parting, stopwatch) = (&mut self.parting, &mut self.stopwatch);
         let mut visitor = Visitor { now, plane, scratch, parting, stopwatch, lends, put_off: Vec::new() };
@@ -278,10 +284,14 @@ struct Visitor<'a, P> {
     parting: &'a mut Parting,
     stopwatch: &'a mut Stopwatch,
     lends: bool,
-    put_off: Vec<(Task, Box<Connection>)>,
+    put_off: Vec<(Task, Connection)>,
 }
 
 impl<P: Plane> Driver<Client> for Visitor<'_, P> {
+    fn expect(&self, id: ConnectionId) {
+        self.plane.expect(id);
+    }
+
     /// A stranger's requests are never parsed ahead, since what may follow one depends on its answer.
     fn read(&mut self, id: ConnectionId, client: &mut Client, is_stranger: bool) -> io::Result<()> {
         client.moved_at = self.now.at;

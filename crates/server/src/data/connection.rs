@@ -9,7 +9,6 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::time::Duration;
 
-use bytes::Bytes;
 use shoal_base::{Frame, Moment};
 use shoal_node::{Incoming, Malformed, Request};
 
@@ -80,11 +79,11 @@ impl Connection {
     }
 
     fn parse_next(&mut self, allowance: Duration) -> io::Result<Option<Incoming>> {
-        let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)? else { return Ok(None) };
-        Ok(Some(match try_for(allowance, &frame) {
-            Some(parsed) => Incoming::Request(parsed.map_err(malformed)?),
-            None => Incoming::Costly(frame),
-        }))
+        if let Some(parsed) = self.framed.peek_frame().and_then(|frame| try_for(allowance, frame)) {
+            self.framed.skip_frame();
+            return Ok(Some(Incoming::Request(parsed.map_err(malformed)?)));
+        }
+        Ok(self.framed.next_frame(MAX_REQUEST_BYTES)?.map(Incoming::Costly))
     }
 
     /// Begins on no request after `until`, and stops at one that is too costly.
@@ -128,7 +127,7 @@ impl Lendable for Connection {
 
 /// Returns `None` unless the whole request was parsed in time, so that nothing is refused for being hurried.
 /// A request without a compressed batch pays for no look at the clock.
-fn try_for(allowance: Duration, frame: &Bytes) -> Option<Result<Request, Malformed>> {
+fn try_for(allowance: Duration, frame: &[u8]) -> Option<Result<Request, Malformed>> {
     if !Request::is_quick_to_parse(frame) {
         return None;
     }
@@ -138,7 +137,7 @@ fn try_for(allowance: Duration, frame: &Bytes) -> Option<Result<Request, Malform
         was_overdue.set(now >= *until.get_or_init(|| now + allowance));
         was_overdue.get()
     };
-    let parsed = Request::parse_until(frame.clone(), &is_overdue);
+    let parsed = Request::parse_in_place(frame, &is_overdue);
     (!was_overdue.get()).then_some(parsed)
 }
 

@@ -144,6 +144,10 @@ impl DataLoop {
     fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
         self.stopwatch.restart(clock::moment());
         self.plane.poll(now, outputs);
+        self.clients.scheduler.expect(outputs.iter().filter_map(|output| match *output {
+            DataOutput::Reply(client, _) => Some(client),
+            _ => None,
+        }));
         if !self.plane.large_answers().is_empty() {
             self.clients.scheduler.charge_for_answers(
                 now.at,
@@ -161,6 +165,8 @@ impl DataLoop {
 
     fn note_events(&mut self) {
         let now = clock::moment();
+        let clients = self.reactor.events().filter(|&(source, ..)| source == Source::Client);
+        self.clients.scheduler.expect(clients.map(|(_, id, _)| ConnectionId(id)));
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Client => self.clients.note(now, ConnectionId(id), event.into()),

@@ -41,6 +41,15 @@ impl Framed {
         self.inbox.next_frame(max_bytes)
     }
 
+    pub fn peek_frame(&self) -> Option<&[u8]> {
+        self.inbox.peek_frame()
+    }
+
+    /// Drops what [`Self::peek_frame`] gave.
+    pub fn skip_frame(&mut self) {
+        self.inbox.skip_frame();
+    }
+
     pub fn has_frame(&self) -> bool {
         self.inbox.has_frame()
     }

@@ -31,7 +31,26 @@ impl Inbox {
     }
 
     pub fn has_frame(&self) -> bool {
-        self.announced().is_some_and(|length| self.bytes.len() >= LENGTH_BYTES + length)
+        self.peek_frame().is_some()
+    }
+
+    pub fn peek_frame(&self) -> Option<&[u8]> {
+        self.bytes.get(LENGTH_BYTES..LENGTH_BYTES + self.announced()?)
+    }
+
+    pub fn skip_frame(&mut self) {
+        let length = self.peek_frame().expect("a frame was found").len();
+        self.bytes.advance(LENGTH_BYTES + length);
+        self.note_cut(length);
+    }
+
+    fn note_cut(&mut self, length: usize) {
+        self.cut_bytes += LENGTH_BYTES + length;
+        if self.bytes.is_empty() {
+            *self = Self::default();
+        } else if self.cut_bytes > SMALL_CUT_BYTES.max(MOST_CUT_TO_LEFT * self.bytes.len()) {
+            self.unshare();
+        }
     }
 
     fn announced(&self) -> Option<usize> {
@@ -51,10 +70,7 @@ impl Inbox {
                     return Ok(Some(mem::take(&mut self.bytes).freeze()));
                 }
                 let frame = self.bytes.split_to(length);
-                self.cut_bytes += LENGTH_BYTES + length;
-                if self.cut_bytes > SMALL_CUT_BYTES.max(MOST_CUT_TO_LEFT * self.bytes.len()) {
-                    self.unshare();
-                }
+                self.note_cut(length);
                 Ok(Some(frame.freeze()))
             }
             _ => {

@@ -33,7 +33,7 @@ pub trait Lendable: Send + 'static {
 
 /// Where the owner keeps a connection.
 pub struct Slot<T> {
-    here: Option<Box<T>>,
+    here: Option<T>,
     missed: Readiness,
     unsent: Vec<Frame>,
     unsent_bytes: usize,
@@ -42,16 +42,16 @@ pub struct Slot<T> {
 impl<T: Lendable> Slot<T> {
     pub fn new(connection: T) -> Self {
         let (missed, unsent, unsent_bytes) = Default::default();
-        Self { here: Some(Box::new(connection)), missed, unsent, unsent_bytes }
+        Self { here: Some(connection), missed, unsent, unsent_bytes }
     }
 
     /// `None` while it is lent.
     pub fn get(&self) -> Option<&T> {
-        self.here.as_deref()
+        self.here.as_ref()
     }
 
     pub fn get_mut(&mut self) -> Option<&mut T> {
-        self.here.as_deref_mut()
+        self.here.as_mut()
     }
 
     pub fn note(&mut self, readiness: Readiness) {
@@ -76,11 +76,11 @@ impl<T: Lendable> Slot<T> {
         self.unsent_bytes
     }
 
-    pub fn lend(&mut self) -> Box<T> {
+    pub fn lend(&mut self) -> T {
         self.here.take().expect("a connection is lent to one thread at a time")
     }
 
-    pub fn take_back(&mut self, mut connection: Box<T>) -> &mut T {
+    pub fn take_back(&mut self, mut connection: T) -> &mut T {
         connection.note(mem::take(&mut self.missed));
         mem::take(&mut self.unsent).into_iter().for_each(|frame| connection.send(frame));
         self.unsent_bytes = 0;
@@ -100,7 +100,7 @@ pub struct Task {
 /// Connections that go to another thread, and come back, together.
 pub struct Loan<T> {
     lent_at: Moment,
-    connections: Vec<(Task, Box<T>)>,
+    connections: Vec<(Task, T)>,
 }
 
 impl<T: Lendable> Loan<T> {
@@ -109,7 +109,7 @@ impl<T: Lendable> Loan<T> {
         now: Moment,
         tasks: &[Task],
         least_calls: usize,
-        mut lend: impl FnMut(u64) -> Box<T>,
+        mut lend: impl FnMut(u64) -> T,
     ) -> Vec<Self> {
         let total: usize = tasks.iter().map(|task| task.calls).sum();
         if total < least_calls.max(1) {
@@ -122,7 +122,7 @@ impl<T: Lendable> Loan<T> {
     pub fn share(
         now: Moment,
         total: usize,
-        lent: impl ExactSizeIterator<Item = (Task, Box<T>)>,
+        lent: impl ExactSizeIterator<Item = (Task, T)>,
     ) -> Vec<Self> {
         let (count, calls_each) = (lent.len(), total.div_ceil(total.div_ceil(CALLS_A_LOAN).max(1)));
         let (mut loans, mut room) = (Vec::new(), 0);
@@ -147,7 +147,11 @@ impl<T: Lendable> Loan<T> {
         }
     }
 
-    pub fn into_connections(self) -> impl Iterator<Item = (u64, Box<T>)> {
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        self.connections.iter().map(|(task, _)| task.id)
+    }
+
+    pub fn into_connections(self) -> impl Iterator<Item = (u64, T)> {
         self.connections.into_iter().map(|(task, connection)| (task.id, connection))
     }
 }

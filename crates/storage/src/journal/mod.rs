@@ -31,7 +31,7 @@ pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 pub(crate) use self::write::Write;
-use crate::change::{Change, Entry};
+use crate::change::Entry;
 use crate::limits::Limits;
 use crate::memo::Memo;
 use crate::trouble::Trouble;

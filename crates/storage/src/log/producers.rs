@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark};
+use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark, prefetch_value};
 
 use super::by_producer::ByProducer;
 use super::evicted::{Bounds, Evicted};
 use super::producer_ids::ProducerIds;
 use super::tiers::{Tier, TierBytes};
-use crate::prefetch::prefetch;
 
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
@@ -370,7 +369,7 @@ impl Producers {
     /// Starts to bring the producer's state into the cache.
     pub fn prefetch(&self, producer: i64) {
         if let Some(Producer { sent, .. }) = self.known.get(&producer) {
-            prefetch(sent.as_ptr().cast(), size_of_val(sent.as_slice()));
+            prefetch_value(sent.as_slice());
         }
     }
 

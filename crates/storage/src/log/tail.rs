@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::BytesMut;
-use shoal_base::{Batch, Offset, Threshold, threshold};
+use shoal_base::{Batch, Offset, Threshold, prefetch, threshold};
 
 use crate::journal::Spot;
-use crate::prefetch::prefetch;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;

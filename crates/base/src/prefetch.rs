@@ -1,12 +1,19 @@
-//! A hint to the processor that some memory will soon be written.
+//! A hint to the processor that some memory will soon be used.
 
 /// Starts to bring these addresses into the cache, and does not wait for them. They need not be valid.
-pub(crate) fn prefetch(from: *const u8, bytes: usize) {
+#[inline]
+pub fn prefetch(from: *const u8, bytes: usize) {
     const CACHE_LINE: usize = 64;
     (0..bytes + CACHE_LINE).step_by(CACHE_LINE).for_each(|at| prefetch_line(from.wrapping_add(at)));
 }
 
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    prefetch(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
 #[cfg(target_arch = "x86_64")]
+#[inline]
 fn prefetch_line(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch neither faults nor changes memory.
