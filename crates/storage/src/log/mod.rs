@@ -2,7 +2,6 @@
 
 mod ages;
 mod arrivals;
-mod by_producer;
 mod cleaning;
 mod damage;
 mod epochs;

@@ -1,6 +1,6 @@
 //! What each idempotent producer last wrote, so that a retry is recognised and a gap is refused.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::iter;
 use std::num::NonZero;
 use std::ops::Range;
@@ -10,7 +10,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark, prefetch_value};
 
-use super::by_producer::ByProducer;
 use super::evicted::{Bounds, Evicted};
 use super::producer_ids::ProducerIds;
 use super::tiers::{Tier, TierBytes};
@@ -25,7 +24,7 @@ const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
 const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
-/// What a producer takes besides its batches: its entry in a table that is three-fifths full.
+/// What a producer takes besides its batches: its entry in a map whose nodes are two-thirds full.
 const PRODUCER_BYTES: u64 = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -274,8 +273,9 @@ impl Producer {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Producers {
-    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
-    known: Arc<ByProducer<Producer>>,
+    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time. Clients
+    /// choose the keys, and could make them collide in any hash table that every run lays out alike.
+    known: Arc<BTreeMap<i64, Producer>>,
     /// Those that expired. A producer that is not known, expired or evicted has never written to the log.
     forgotten: ProducerIds,
     evicted: Evicted,
@@ -304,7 +304,7 @@ impl Producers {
     pub fn recount(&mut self) {
         self.bytes = TierBytes::default();
         self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();
-        self.known.unordered().for_each(|(_, producer)| self.bytes[producer.tier()] += producer.bytes());
+        self.known.values().for_each(|producer| self.bytes[producer.tier()] += producer.bytes());
     }
 
     /// Whether eviction has left the log unable to tell if the batch may be stored.
@@ -363,7 +363,7 @@ impl Producers {
     }
 
     pub fn knows(&self, producer: i64) -> bool {
-        self.known.get(&producer).is_some()
+        self.known.contains_key(&producer)
     }
 
     /// Starts to bring the producer's state into the cache.
@@ -377,7 +377,7 @@ impl Producers {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
         let was_dropped = || self.evicted.covers(producer) || self.forgotten.covers(producer);
         let gaps_before = if gaps_before > 0 && was_dropped() { 0 } else { gaps_before };
-        let producer = Arc::make_mut(&mut self.known).get_or_default(producer);
+        let producer = Arc::make_mut(&mut self.known).entry(producer).or_default();
         if !producer.sent.is_empty() {
             self.bytes[producer.tier()] -= producer.bytes();
         }
@@ -406,9 +406,9 @@ impl Producers {
     /// It spares the half whose batches are dated latest. One with a fast clock would otherwise raise the bound on
     /// evicted timestamps into the future, and the new batches of all the others would be refused until then.
     pub fn evict(&mut self, tier: Tier) -> u64 {
-        let members = self.known.unordered().filter(|(_, producer)| producer.tier() == tier);
+        let members = self.known.iter().filter(|(_, producer)| producer.tier() == tier);
         let mut members: Vec<_> =
-            members.map(|(id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
+            members.map(|(&id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
         let (half, count) = (members.len().div_ceil(2), members.len().div_ceil(4));
         // To cover more ids as expired gets no batch refused, so those give way first.
         if tier == Tier::IDS && self.forgotten.bytes() > 0 {
@@ -418,8 +418,8 @@ impl Producers {
         } else if count > 0 {
             members.select_nth_unstable(half - 1);
             members[..half].select_nth_unstable_by_key(count - 1, |&(_, end_offset, id)| (end_offset, id));
-            let chosen = BTreeSet::from_iter(members[..count].iter().map(|&(.., id)| id));
-            for (id, producer) in Arc::make_mut(&mut self.known).remove_if(|id, _| chosen.contains(&id)) {
+            let known = Arc::make_mut(&mut self.known);
+            for (id, producer) in members[..count].iter().filter_map(|(.., id)| known.remove_entry(id)) {
                 self.bytes[tier] -= producer.bytes();
                 self.evicted.add(id, producer.bounds(), producer.highest_sequence());
             }
@@ -431,9 +431,9 @@ impl Producers {
     pub fn truncate(&mut self, to: Offset) {
         self.lap = self.lap.map(|(ends, end_then)| (ends, end_then.min(to)));
         self.evicted.truncate(to);
-        Arc::make_mut(&mut self.known).remove_if(|_, producer| {
+        Arc::make_mut(&mut self.known).retain(|_, producer| {
             producer.sent.retain(|sent| sent.end_offset() <= to);
-            producer.sent.is_empty()
+            !producer.sent.is_empty()
         });
         self.recount();
     }
@@ -452,8 +452,8 @@ impl Producers {
     /// Lets the producers expire that have written nothing beyond this offset.
     fn forget(&mut self, silent_from: Offset) {
         let known = Arc::make_mut(&mut self.known);
-        let expired = known.remove_if(|_, producer| producer.end_offset() <= silent_from);
-        expired.into_iter().for_each(|(id, _)| self.forgotten.add(id));
+        let expired = known.extract_if(.., |_, producer| producer.end_offset() <= silent_from);
+        expired.for_each(|(id, _)| self.forgotten.add(id));
         self.evicted.expire(silent_from, &mut self.forgotten);
         self.recount();
     }
@@ -464,7 +464,7 @@ impl Producers {
 
     /// Their base offsets, in order.
     pub fn remembered_batches(&self) -> Vec<Offset> {
-        let all = self.known.unordered().flat_map(|(_, producer)| &producer.sent);
+        let all = self.known.values().flat_map(|producer| &producer.sent);
         let mut offsets: Vec<_> = all.map(|sent| sent.base_offset).collect();
         offsets.sort_unstable();
         offsets
@@ -472,7 +472,7 @@ impl Producers {
 
     /// What a log would lack if it had only the batches from `start` on.
     pub fn before(&self, start: Offset) -> PastProducers {
-        let earlier = self.known.iter().filter_map(|(id, producer)| {
+        let earlier = self.known.iter().filter_map(|(&id, producer)| {
             let sent: Vec<_> = producer.sent.iter().copied().filter(|it| it.end_offset() <= start).collect();
             (!sent.is_empty()).then_some((id, Producer { sent, ..*producer }))
         });
@@ -545,5 +545,19 @@ mod tests {
         let checksum = NonZero::new(u32::MAX);
         let again: Sent = shoal_base::decode(&shoal_base::encode(&Sent { checksum, ..sent })).unwrap();
         assert_eq!((again.count, again.checksum, again.stamp.max_timestamp()), (u32::MAX, checksum, 7));
+    }
+
+    #[test]
+    fn no_hash_decides_where_a_producer_is_kept() {
+        let mut producers = Producers::default();
+        for producer in 0..100 {
+            let sequence = Sequence { producer, epoch: 0, first: 0, last: 0 };
+            producers.note(
+                NewBatch::wrap(b"", 1, 0, Some(sequence)).place(producer, LeaderEpoch(0)).header(),
+                0,
+                0,
+            );
+        }
+        assert!(producers.known.keys().is_sorted());
     }
 }
