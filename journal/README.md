@@ -15,6 +15,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## The path of a write
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
+- [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
+- [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
@@ -80,7 +82,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
-| [daily-work](daily-work.md) | Units, Kafka's flags, a stuck group, and two small faults of stock consumers |
+- [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers, Provenance};
+use crate::log::{History, Label, PastProducers, Provenance, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -41,6 +41,7 @@ pub(crate) enum Change {
     /// Who has written, or will write, the records that the log has yet to get.
     Expect(History),
     Provenance(Box<Provenance>),
+    Adopt(Box<Transferred>),
 }
 
 impl Change {
@@ -57,6 +58,7 @@ impl Change {
     pub fn weight(&self) -> u64 {
         let carried = match self {
             Self::Append { batch, .. } => batch.0.len() as u64,
+            Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Expect(history) => history.bytes(),
             _ => 0,

@@ -36,6 +36,8 @@ pub enum Lane {
     Data,
     /// The control thread too, but from a command and not from a broker.
     Operator,
+    /// A thread of its own, for old data.
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -192,7 +194,7 @@ impl Handshake {
         match self.side {
             Side::Dialler => self.prove_first(say),
             Side::Acceptor => {
-                let known = [Lane::Control, Lane::Data, Lane::Operator]
+                let known = [Lane::Control, Lane::Data, Lane::Operator, Lane::Bulk]
                     .into_iter()
                     .find(|&known| known as u8 == lane);
                 self.lane = known.ok_or(Failure::Stranger)?;
@@ -201,18 +203,22 @@ impl Handshake {
         Ok(Step::More)
     }
 
+    /// The dialler's secret serves for the whole connection.
     fn hear_proof(&self, proof: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
-        let key = |purpose| self.secret.derive(purpose, &self.greetings);
         let (theirs, sending, receiving) = match self.side {
             Side::Dialler => ("acceptor's proof", "dialler's frames", "acceptor's frames"),
             Side::Acceptor => ("dialler's proof", "acceptor's frames", "dialler's frames"),
         };
-        let proven = key(theirs).verifies(&[], proof);
-        if let Side::Acceptor = self.side {
-            say.put_slice(&if proven { key("acceptor's proof").tag(&[]) } else { REJECTION });
-        }
-        if !proven {
+        let is_acceptor = matches!(self.side, Side::Acceptor);
+        let Some(proven) =
+            self.secret.each().find(|it| it.derive(theirs, &self.greetings).verifies(&[], proof))
+        else {
+            say.extend(is_acceptor.then_some(REJECTION).iter().flatten());
             return Err(Failure::Secret);
+        };
+        let key = |purpose| proven.derive(purpose, &self.greetings);
+        if is_acceptor {
+            say.put_slice(&key("acceptor's proof").tag(&[]));
         }
         let both_willing = self.their_flags & WOULD_ENCRYPT != 0 && self.encryption != Encryption::Unable;
         let seals = match (self.encrypted, both_willing) {

@@ -46,7 +46,7 @@ impl Payload {
         let mut bytes = mem::take(&mut self.bytes);
         bytes.resize(bytes.len().max(COUNT_BYTES), 0);
         self.entries += 1;
-        self.has_records |= matches!(change, Change::Append { .. });
+        self.has_records |= matches!(change, Change::Append { .. } | Change::Adopt(_));
         self.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) } if batch.len() as u64 >= large_batch => {
