@@ -16,15 +16,15 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types always encode")
 }
 
-pub fn encode_onto<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
-    postcard::serialize_with_flavor(value, Onto(bytes)).expect("our own types always encode")
+pub fn encode_onto<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    postcard::serialize_with_flavor(value, Onto(bytes)).expect("our own types always encode");
 }
 
 /// Postcard's own writers call `memcpy` for each number, which costs more than encoding it.
-struct Onto(Vec<u8>);
+struct Onto<'a>(&'a mut Vec<u8>);
 
-impl Flavor for Onto {
-    type Output = Vec<u8>;
+impl Flavor for Onto<'_> {
+    type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
@@ -41,8 +41,8 @@ impl Flavor for Onto {
         Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<Vec<u8>> {
-        Ok(self.0)
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

@@ -66,7 +66,9 @@ impl Page {
 }
 
 fn pack(partitions: &[Partition]) -> Box<[u8]> {
-    partitions.iter().fold(Vec::with_capacity(PAGE * size_of::<Partition>()), encode_onto)[..].into()
+    let mut bytes = Vec::with_capacity(PAGE * size_of::<Partition>());
+    partitions.iter().for_each(|partition| encode_onto(&mut bytes, partition));
+    bytes[..].into()
 }
 
 fn split(mut page: &[u8], holder: Option<BrokerId>) -> impl Iterator<Item = Packed<'_>> {

@@ -34,7 +34,7 @@ impl FrameWriter {
         if self.tail.is_empty() {
             self.tail.reserve((2 * self.last_tail_bytes).clamp(256, MOST_RESERVED));
         }
-        self.tail = shoal_base::encode_onto(std::mem::take(&mut self.tail), message);
+        shoal_base::encode_onto(&mut self.tail, message);
     }
 
     pub fn batch(&mut self, batch: &Batch) {

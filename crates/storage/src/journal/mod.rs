@@ -20,7 +20,7 @@ use std::mem;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, Threshold, Version, mark, threshold};
+use shoal_base::{Moment, PartitionId, Threshold, Version, mark, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use self::payload::Payload;
@@ -31,7 +31,7 @@ pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 pub(crate) use self::write::Write;
-use crate::change::Entry;
+use crate::change::Change;
 use crate::limits::Limits;
 use crate::memo::Memo;
 use crate::trouble::Trouble;
@@ -185,10 +185,10 @@ impl Journal {
         }
     }
 
-    pub fn push(&mut self, entry: Entry) {
-        self.gathered_weight += entry.1.weight();
-        self.weight += entry.1.weight();
-        self.gathering.push(entry, self.limits.large_batch);
+    pub fn push(&mut self, id: PartitionId, change: &Change) {
+        self.gathered_weight += change.weight();
+        self.weight += change.weight();
+        self.gathering.push(id, change, self.limits.large_batch);
         self.written.0 += 1;
         if self.gathered_weight >= FRAME_WEIGHT.get() {
             mark!("storage: a frame is closed by its size");

@@ -1,4 +1,4 @@
-//! What one frame says: the encoding of a list of [`Entry`].
+//! What one frame says: the encoding of a list of [`Entry`](crate::change::Entry).
 //!
 //! Each change is encoded as it is made, while it is in the cache, and nothing else is kept of it. Only a large batch
 //! stays where it is, for the journal's thread to copy.
@@ -7,7 +7,7 @@ use std::mem;
 
 use shoal_base::{Batch, PartitionId, encode_onto};
 
-use crate::change::{Change, Entry, Stored};
+use crate::change::{Change, Stored};
 
 /// Room for the count of entries, which comes first and is known last.
 const COUNT_BYTES: usize = 10;
@@ -42,21 +42,22 @@ impl Payload {
     }
 
     /// A batch of `large_batch` bytes or more is large.
-    pub fn push(&mut self, (id, change): Entry, large_batch: u64) {
-        let mut bytes = mem::take(&mut self.bytes);
-        bytes.resize(bytes.len().max(COUNT_BYTES), 0);
+    pub fn push(&mut self, id: PartitionId, change: &Change, large_batch: u64) {
+        if self.is_empty() {
+            self.bytes.resize(COUNT_BYTES, 0);
+        }
         self.entries += 1;
         self.has_records |= matches!(change, Change::Append { .. } | Change::Adopt(_));
         self.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) } if batch.len() as u64 >= large_batch => {
                 const APPEND: u32 = 0;
-                self.bytes = encode_onto(bytes, &(id, APPEND, arrived, committed, batch.len()));
+                encode_onto(&mut self.bytes, &(id, APPEND, arrived, committed, batch.len()));
                 let position = self.len();
                 self.large_bytes += batch.len();
-                self.large.push(Large { id, batch, position });
+                self.large.push(Large { id, batch: batch.clone(), position });
             }
-            change => self.bytes = encode_onto(bytes, &(id, change)),
+            change => encode_onto(&mut self.bytes, &(id, change)),
         }
     }
 
@@ -94,6 +95,7 @@ mod tests {
     use shoal_base::{ClusterTime, LeaderEpoch, NewBatch, TopicId};
 
     use super::*;
+    use crate::change::Entry;
 
     fn entries(count: usize) -> impl Iterator<Item = Entry> {
         (0..count).map(|n| {
@@ -110,7 +112,7 @@ mod tests {
     fn it_is_the_encoding_of_its_entries_whichever_are_large() {
         for (count, large_batch) in [(1, 0), (127, 200), (128, 200), (300, 0), (300, u64::MAX)] {
             let mut payload = Payload::reusing(vec![9; 50]);
-            entries(count).for_each(|entry| payload.push(entry, large_batch));
+            entries(count).for_each(|(id, change)| payload.push(id, &change, large_batch));
             payload.close();
             let whole = shoal_base::encode(&Vec::from_iter(entries(count)));
             assert_eq!((payload.len(), payload.pieces().concat()), (whole.len(), whole.clone()));

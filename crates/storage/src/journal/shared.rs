@@ -93,7 +93,7 @@ impl Replayed {
     pub fn into_written(self, limits: &Limits) -> Written {
         let mut payload = Payload::default();
         if self.shared_at.is_some() && !self.entries.is_empty() {
-            self.entries.into_iter().for_each(|entry| payload.push(entry, limits.large_batch));
+            self.entries.iter().for_each(|(id, change)| payload.push(*id, change, limits.large_batch));
             payload.close();
         }
         // If an earlier format encoded it otherwise, the batches lie elsewhere, and are better written again.

@@ -389,7 +389,7 @@ impl Store {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);
-        self.journal.push((id, change));
+        self.journal.push(id, &change);
         self.remove_when_synced(useless);
     }
 
