@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 
 use crate::{LeaderEpoch, Offset, crc32c};
 
@@ -65,6 +65,11 @@ impl<'a> BatchHeader<'a> {
             return Err(BatchError::Offsets);
         }
         Ok(header)
+    }
+
+    /// Of the batch at the front of `bytes`, which has been verified before.
+    pub fn of_verified(bytes: &'a [u8]) -> Self {
+        Self(bytes.first_chunk().expect("a batch holds its header"))
     }
 
     /// Of the whole batch, header included.
@@ -142,10 +147,6 @@ fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
     Ok(header.size())
 }
 
-pub(crate) fn header_of(batch: &[u8]) -> BatchHeader<'_> {
-    BatchHeader(batch.first_chunk().expect("a batch holds its header"))
-}
-
 /// A whole, verified batch that has its place in a log. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch(pub(crate) Bytes);
@@ -161,15 +162,14 @@ impl Batch {
         Ok(Self(Bytes::copy_from_slice(&bytes[..verified_size(bytes)?])))
     }
 
-    /// The same batch in other memory.
-    pub fn copy_into(&self, mut room: BytesMut) -> Self {
-        room.clear();
-        room.extend_from_slice(self);
-        Self(room.freeze())
+    /// For bytes that were a batch, and have stayed in memory since.
+    pub fn of_verified(bytes: Bytes) -> Self {
+        debug_assert_eq!(verified_size(&bytes), Ok(bytes.len()));
+        Self(bytes)
     }
 
     pub fn header(&self) -> BatchHeader<'_> {
-        header_of(&self.0)
+        BatchHeader::of_verified(&self.0)
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -227,7 +227,7 @@ impl NewBatch {
     }
 
     pub fn header(&self) -> BatchHeader<'_> {
-        header_of(&self.0)
+        BatchHeader::of_verified(&self.0)
     }
 
     /// Gives every record the broker's time in place of the producer's.

@@ -5,7 +5,6 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 
-use crate::batch::header_of;
 use crate::{Batch, BatchHeader, Offset};
 
 /// To cut one means to walk its headers.
@@ -20,7 +19,7 @@ pub struct Batches {
 
 impl Batches {
     pub fn first(&self) -> BatchHeader<'_> {
-        header_of(&self.bytes)
+        BatchHeader::of_verified(&self.bytes)
     }
 
     pub fn end_offset(&self) -> Offset {
@@ -37,7 +36,7 @@ impl Batches {
 
     pub fn split(self) -> impl Iterator<Item = Batch> {
         let mut rest = self.bytes;
-        iter::from_fn(move || (!rest.is_empty()).then(|| Batch(rest.split_to(header_of(&rest).size()))))
+        iter::from_fn(move || (!rest.is_empty()).then(|| Batch(rest.split_to(BatchHeader::of_verified(&rest).size()))))
     }
 
     /// The last must end after `offset`.
@@ -66,7 +65,7 @@ impl Batches {
     fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
         let mut rest = &self.bytes[..];
         iter::from_fn(move || {
-            let header = (!rest.is_empty()).then(|| header_of(rest))?;
+            let header = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest))?;
             rest = &rest[header.size()..];
             Some(header)
         })

@@ -262,7 +262,7 @@ impl Pass {
             }
             let output = self.outputs.last_mut().expect("one was just made if need be");
             let piece = piece.get_or_insert_with(|| output.begin_piece());
-            output.push(batch, None, piece, self.limits.index_interval);
+            output.push(batch, piece, self.limits.index_interval);
             output.arrived = input.arrived;
         }
         piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new(), true))

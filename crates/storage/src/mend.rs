@@ -123,7 +123,7 @@ impl Slice {
                     Segment::new(self.output.file, first.header().base_offset(), self.input.created);
             }
             let mut piece = self.output.begin_piece();
-            batches.iter().for_each(|it| self.output.push(it, None, &mut piece, self.limits.index_interval));
+            batches.iter().for_each(|it| self.output.push(it, &mut piece, self.limits.index_interval));
             self.output.arrived = self.input.arrived;
             piece.write(disk, &mut Vec::new(), true)?;
         }

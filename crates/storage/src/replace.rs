@@ -78,7 +78,7 @@ impl Step {
             return Ok(());
         }
         let mut piece = output.begin_piece();
-        self.patch.batches.iter().for_each(|it| output.push(&it.0, None, &mut piece, self.index_interval));
+        self.patch.batches.iter().for_each(|it| output.push(&it.0, &mut piece, self.index_interval));
         output.arrived = self.arrived;
         piece.write(disk, &mut Vec::new(), true)
     }

@@ -31,7 +31,7 @@ use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry};
-pub(crate) use self::tail::PACKED_BELOW;
+pub(crate) use self::tail::{PACKED_BELOW, Packed};
 use self::tail::Tail;
 pub(crate) use self::tiers::{Tier, TierBytes};
 pub(crate) use self::transferred::{Learnt, Transferred};
@@ -153,13 +153,13 @@ impl Log {
 
     /// Records that were cut off a segment still count until it goes.
     pub fn max_timestamp(&self) -> Option<i64> {
-        let unflushed = self.tail.unflushed().map(|batch| batch.header().max_timestamp());
+        let unflushed = self.tail.unflushed_headers().map(BatchHeader::max_timestamp);
         self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed).max()
     }
 
     /// The greatest timestamp of a segment, or of the tail, among those that have nothing as late as this.
     pub fn max_timestamp_before(&self, unix_ms: i64) -> Option<i64> {
-        let unflushed = self.tail.unflushed().map(|batch| batch.header().max_timestamp()).max();
+        let unflushed = self.tail.unflushed_headers().map(BatchHeader::max_timestamp).max();
         let all = self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed);
         all.filter(|&greatest| greatest < unix_ms).max()
     }
@@ -392,10 +392,10 @@ impl Log {
             last.open &= newest.since(last.created) < segment_age;
         }
         let mut pieces: Vec<Piece> = Vec::new();
-        for (batch, spot) in self.tail.flush(all) {
+        for mut batch in self.tail.flush(all) {
             let arrived = arrivals.of(batch.header().end_offset());
             if let Some(last) = segments.last_mut() {
-                last.open &= last.bytes() + batch.len() as u64 <= segment_bytes
+                last.open &= last.bytes() + batch.header().size() as u64 <= segment_bytes
                     && !self.announced.take_boundary(last.end);
             }
             if segments.last().is_none_or(|last| !last.open) {
@@ -405,8 +405,8 @@ impl Log {
             if pieces.last().is_none_or(|piece| piece.file != segment.file) {
                 pieces.push(segment.begin_piece());
             }
-            let spot = spot.filter(|spot| spot.file >= open_from);
-            segment.push(batch, spot, pieces.last_mut().expect("likewise"), index_interval);
+            batch.spot.take_if(|spot| spot.file < open_from);
+            segment.push_packed(&batch, pieces.last_mut().expect("likewise"), index_interval);
             segment.arrived = arrived;
         }
         arrivals.forget_until(segments.last().map_or(0, |last| last.end));
@@ -417,7 +417,7 @@ impl Log {
     pub(crate) fn save(&self) -> Option<SavedLog> {
         (self.end() > 0 || self.stamp().is_some() || self.label().is_some()).then(|| SavedLog {
             state: State { first_damage: self.damage().next().map(|it| it.start), ..self.state.clone() },
-            unflushed: self.tail.unflushed().cloned().map(Stored).collect(),
+            unflushed: self.tail.unflushed().map(Stored).collect(),
         })
     }
 

@@ -112,10 +112,10 @@ impl Log {
             .segments()
             .iter()
             .map(|segment| (segment.end, segment.least_batch_bytes, Vintage::of(segment)));
-        let batches = self.tail.unflushed().map(|batch| {
-            let (end, timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
-            let (has_undated, arrived) = (is_undated(batch.header()), self.state.arrivals.of(end));
-            (end, batch.len() as u64, Vintage { timestamp, has_undated, arrived })
+        let batches = self.tail.unflushed_headers().map(|header| {
+            let (end, timestamp) = (header.end_offset(), header.max_timestamp());
+            let (has_undated, arrived) = (is_undated(header), self.state.arrivals.of(end));
+            (end, header.size() as u64, Vintage { timestamp, has_undated, arrived })
         });
         for (end, size, vintage) in segments.chain(batches) {
             let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
@@ -139,7 +139,7 @@ impl Log {
             // Memory no longer says how much of the segment with the high watermark lies below it.
             return sizes(&self.segments()[..self.segments().partition_point(|it| it.end <= committed)], 0);
         }
-        let uncommitted = self.tail.ending_after(committed).map(|batch| batch.len() as u64).sum();
+        let uncommitted = self.tail.bytes_ending_after(committed);
         sizes(self.segments(), self.tail.unflushed_bytes()).saturating_sub(uncommitted)
     }
 

@@ -1,13 +1,13 @@
 //! The newest batches of a log, in memory.
 //!
 //! Small ones are packed side by side. They stay for seconds, and by the time that they are flushed and freed,
-//! an allocation for each would be several cache misses for each.
+//! an allocation or a count of references for each would be several cache misses for each.
 
 use std::collections::VecDeque;
 use std::mem;
 
-use bytes::BytesMut;
-use shoal_base::{Batch, Offset, Threshold, prefetch, threshold};
+use bytes::Bytes;
+use shoal_base::{Batch, BatchHeader, Offset, Threshold, prefetch, threshold};
 
 use crate::journal::Spot;
 
@@ -17,17 +17,47 @@ const NEAR: usize = 8;
 pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
 
+/// Positions count the bytes of all the batches that the tail has held, less those that were truncated.
 #[derive(Default)]
 pub(crate) struct Tail {
-    /// Each with its end, so that a search touches no batch, and its spot once a shared file holds it.
-    batches: VecDeque<(Offset, Batch, Option<Spot>)>,
+    batches: VecDeque<Slot>,
+    /// In order. Each is valid up to the position of the next.
+    packs: VecDeque<Pack>,
+    /// The pack that is being filled, which ends at `end_position`.
+    open: Vec<u8>,
+    end_position: u64,
     /// Every batch of the log that ends after this is here.
     from: Offset,
     /// This many at the front have been given a place in a segment.
     flushed: usize,
     unflushed_bytes: u64,
-    /// What is left of the newest pack.
-    room: BytesMut,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    /// So that a search touches no batch.
+    end: Offset,
+    position: u64,
+}
+
+struct Pack {
+    position: u64,
+    bytes: Bytes,
+    /// For a batch that is a pack by itself, once a shared file holds it.
+    spot: Option<Spot>,
+}
+
+/// A batch on its way to a segment.
+pub(crate) struct Packed<'a> {
+    pub pack: &'a Bytes,
+    pub at: usize,
+    pub spot: Option<Spot>,
+}
+
+impl Packed<'_> {
+    pub fn header(&self) -> BatchHeader<'_> {
+        BatchHeader::of_verified(&self.pack[self.at..])
+    }
 }
 
 impl Tail {
@@ -40,47 +70,113 @@ impl Tail {
     }
 
     pub fn push(&mut self, batch: &Batch) {
-        let kept = if batch.len() < PACKED_BELOW.get() { self.pack(batch) } else { batch.clone() };
+        let position = self.end_position;
+        if batch.len() < PACKED_BELOW.get() {
+            self.pack(batch);
+        } else {
+            self.close_pack();
+            self.packs.push_back(Pack { position, bytes: batch.bytes().clone(), spot: None });
+        }
+        self.batches.push_back(Slot { end: batch.header().end_offset(), position });
+        self.end_position += batch.len() as u64;
         self.unflushed_bytes += batch.len() as u64;
-        let newest = self.batches.push_back_mut((batch.header().end_offset(), kept, None));
-        // The log's next batch will go to memory that nothing has touched for seconds.
-        prefetch(std::ptr::from_mut(newest).wrapping_add(1).cast(), size_of_val(newest));
-        prefetch(self.room.as_ptr(), self.room.capacity().min(batch.len()));
     }
 
     /// Packs grow with the tail, so that a quiet log holds little room.
-    fn pack(&mut self, batch: &Batch) -> Batch {
-        if self.room.capacity() < batch.len() {
+    fn pack(&mut self, batch: &Batch) {
+        if self.open.spare_capacity_mut().len() < batch.len() {
+            self.close_pack();
             let size = (self.unflushed_bytes as usize).next_power_of_two() / 2;
-            self.room = BytesMut::with_capacity(size.clamp(batch.len(), LARGEST_PACK));
+            self.open.reserve_exact(size.clamp(batch.len(), LARGEST_PACK));
         }
-        let rest = self.room.split_off(batch.len());
-        batch.copy_into(mem::replace(&mut self.room, rest))
+        self.open.extend_from_slice(batch);
+        // The log's next batch will go to memory that nothing has touched for seconds.
+        let room = self.open.spare_capacity_mut();
+        prefetch(room.as_ptr().cast(), room.len().min(batch.len()));
+    }
+
+    fn close_pack(&mut self) {
+        if !self.open.is_empty() {
+            let position = self.open_position();
+            self.packs.push_back(Pack { position, bytes: mem::take(&mut self.open).into(), spot: None });
+        }
+    }
+
+    fn open_position(&self) -> u64 {
+        self.end_position - self.open.len() as u64
+    }
+
+    /// The number of the closed pack that has this position, if any, and how far into its pack that lies.
+    fn locate(&self, position: u64) -> (Option<usize>, usize) {
+        if let Some(at) = position.checked_sub(self.open_position()) {
+            return (None, at as usize);
+        }
+        let number = partition_near_end(&self.packs, |pack| pack.position <= position) - 1;
+        (Some(number), (position - self.packs[number].position) as usize)
+    }
+
+    fn bytes_of(&self, slot: &Slot) -> &[u8] {
+        let (pack, at) = self.locate(slot.position);
+        let bytes = &pack.map_or(&self.open[..], |number| &self.packs[number].bytes)[at..];
+        &bytes[..BatchHeader::of_verified(bytes).size()]
+    }
+
+    fn batch_of(&self, slot: &Slot) -> Batch {
+        let (pack, at) = self.locate(slot.position);
+        let within = |bytes: &[u8]| at..at + BatchHeader::of_verified(&bytes[at..]).size();
+        Batch::of_verified(match pack.map(|number| &self.packs[number].bytes) {
+            Some(bytes) => bytes.slice(within(bytes)),
+            None => Bytes::copy_from_slice(&self.open[within(&self.open)]),
+        })
     }
 
     /// A truncation may have put another batch in its place meanwhile.
     pub fn note_spot(&mut self, batch: &Batch, spot: Spot) {
-        let at = self.first_ending_after(batch.header().end_offset() - 1);
-        let is_it = |held: &Batch| held.as_ptr() == batch.as_ptr() || held == batch;
-        if let Some(held) = self.batches.get_mut(at).filter(|held| is_it(&held.1)) {
-            held.2 = Some(spot);
+        let is_it = |held: &[u8]| held.as_ptr() == batch.as_ptr() || held == &batch[..];
+        let slot = self.batches.get(self.first_ending_after(batch.header().end_offset() - 1));
+        let Some(&Slot { position, .. }) = slot.filter(|slot| is_it(self.bytes_of(slot))) else { return };
+        // Only with the limits that are meant for tests is a batch both packed with others and shared.
+        if position >= self.open_position() {
+            self.close_pack();
         }
+        self.split_pack(position + batch.len() as u64);
+        let number = self.split_pack(position).expect("its pack is closed");
+        self.packs[number].spot = Some(spot);
     }
 
-    pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = &Batch> {
-        self.batches.range(self.first_ending_after(offset)..).map(|(_, batch, _)| batch)
+    /// Has a pack begin at this position, if that lies in a closed one, and gives its number.
+    fn split_pack(&mut self, position: u64) -> Option<usize> {
+        let (number, at) = self.locate(position);
+        if at == 0 {
+            return number;
+        }
+        let bytes = self.packs[number?].bytes.slice(at..);
+        self.packs.insert(number? + 1, Pack { position, bytes, spot: None });
+        Some(number? + 1)
+    }
+
+    pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = Batch> {
+        self.batches.range(self.first_ending_after(offset)..).map(|slot| self.batch_of(slot))
+    }
+
+    pub fn bytes_ending_after(&self, offset: Offset) -> u64 {
+        self.bytes_from(self.first_ending_after(offset))
+    }
+
+    fn bytes_from(&self, number: usize) -> u64 {
+        self.batches.get(number).map_or(0, |slot| self.end_position - slot.position)
     }
 
     fn first_ending_after(&self, offset: Offset) -> usize {
-        // Nearly every reader is at the very end, where a binary search would only collect cache misses.
-        match self.batches.iter().rev().take(NEAR).position(|&(end, ..)| end <= offset) {
-            Some(later) => self.batches.len() - later,
-            None => self.batches.partition_point(|&(end, ..)| end <= offset),
-        }
+        partition_near_end(&self.batches, |slot| slot.end <= offset)
     }
 
-    pub fn unflushed(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.range(self.flushed..).map(|(_, batch, _)| batch)
+    pub fn unflushed(&self) -> impl Iterator<Item = Batch> {
+        self.batches.range(self.flushed..).map(|slot| self.batch_of(slot))
+    }
+
+    pub fn unflushed_headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+        self.batches.range(self.flushed..).map(|slot| BatchHeader::of_verified(self.bytes_of(slot)))
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
@@ -94,43 +190,70 @@ impl Tail {
 
     /// Counts batches as flushed, and returns them. Unless it must take `all`, it leaves those behind the
     /// last that has a spot, since theirs are likely to follow.
-    pub fn flush(&mut self, all: bool) -> impl Iterator<Item = (&Batch, Option<Spot>)> {
-        let (first, len) = (self.flushed, self.batches.len());
-        let last_spot = (first..len).rev().take_while(|_| !all).find(|&at| self.batches[at].2.is_some());
-        self.flushed = last_spot.map_or(len, |at| at + 1);
-        self.unflushed_bytes = self.unflushed().map(|batch| batch.len() as u64).sum();
-        self.batches.range(first..self.flushed).map(|(_, batch, spot)| (batch, *spot))
+    pub fn flush(&mut self, all: bool) -> impl Iterator<Item = Packed<'_>> {
+        self.close_pack();
+        let (first, start) = (self.flushed, self.end_position - self.unflushed_bytes);
+        let mut unflushed = self.packs.iter().rev().take_while(|pack| !all && pack.position >= start);
+        let last = unflushed.find(|pack| pack.spot.is_some()).map_or(u64::MAX, |pack| pack.position);
+        self.flushed = partition_near_end(&self.batches, |slot| slot.position <= last);
+        self.unflushed_bytes = self.bytes_from(self.flushed);
+        let (mut number, packs) = (self.locate(start).0.unwrap_or(0), &self.packs);
+        self.batches.range(first..self.flushed).map(move |slot| {
+            while packs.get(number + 1).is_some_and(|next| next.position <= slot.position) {
+                number += 1;
+            }
+            let Pack { position, bytes, spot } = &packs[number];
+            Packed { pack: bytes, at: (slot.position - position) as usize, spot: *spot }
+        })
     }
 
     pub fn truncate(&mut self, to: Offset) {
-        while let Some((_, batch, _)) = self.batches.pop_back_if(|(end, ..)| *end > to) {
-            match self.batches.len() < self.flushed {
-                true => self.flushed -= 1,
-                false => self.unflushed_bytes -= batch.len() as u64,
-            }
-        }
+        self.close_pack();
+        let kept = self.first_ending_after(to);
+        self.end_position -= self.bytes_from(kept);
+        self.batches.truncate(kept);
+        while self.packs.pop_back_if(|pack| pack.position >= self.end_position).is_some() {}
+        self.flushed = self.flushed.min(kept);
+        self.unflushed_bytes = self.bytes_from(self.flushed);
         self.from = self.from.min(to);
     }
 
     pub fn raise_start(&mut self, start: Offset) {
-        self.evict(start);
-        while let Some((_, batch, _)) = self.batches.pop_front_if(|(end, ..)| *end <= start) {
-            self.unflushed_bytes -= batch.len() as u64;
-        }
+        self.drop_first(self.first_ending_after(start));
         self.from = self.from.max(start);
     }
 
     /// Lets go of flushed batches up to `offset`, which must be readable from their segments by now.
     pub fn evict(&mut self, offset: Offset) {
-        while let Some((end, ..)) = self.batches.pop_front_if(|(end, ..)| self.flushed > 0 && *end <= offset)
-        {
-            (self.from, self.flushed) = (end, self.flushed - 1);
-        }
+        let count = self.first_ending_after(offset).min(self.flushed);
+        self.from = count.checked_sub(1).map_or(self.from, |last| self.batches[last].end);
+        self.drop_first(count);
+    }
+
+    fn drop_first(&mut self, count: usize) {
+        self.batches.drain(..count);
+        self.flushed = self.flushed.saturating_sub(count);
+        self.unflushed_bytes = self.bytes_from(self.flushed);
         if self.batches.is_empty() {
-            self.room = BytesMut::new();
+            self.open = Vec::new();
         }
-        if self.batches.len() < self.batches.capacity() / 4 {
-            self.batches.shrink_to(2 * self.batches.len());
-        }
+        let (first_needed, _) = self.locate(self.end_position - self.bytes_from(0));
+        self.packs.drain(..first_needed.unwrap_or(self.packs.len()));
+        shrink(&mut self.batches);
+        shrink(&mut self.packs);
+    }
+}
+
+/// Nearly every reader is at the very end, where a binary search would only collect cache misses.
+fn partition_near_end<T>(items: &VecDeque<T>, is_early: impl Fn(&T) -> bool) -> usize {
+    match items.iter().rev().take(NEAR).position(&is_early) {
+        Some(later) => items.len() - later,
+        None => items.partition_point(is_early),
+    }
+}
+
+fn shrink<T>(items: &mut VecDeque<T>) {
+    if items.len() < items.capacity() / 4 {
+        items.shrink_to(2 * items.len());
     }
 }

@@ -12,7 +12,7 @@ mod scan;
 
 use std::ops::{Range, RangeInclusive};
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, crc32c, threshold};
 use shoal_disk::Disk;
@@ -22,6 +22,7 @@ pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
 use crate::journal::{SharedFile, Spot};
+use crate::log::Packed;
 use crate::trouble::Trouble;
 
 const SEAL: usize = 4;
@@ -158,13 +159,18 @@ impl Segment {
             file: self.file,
             position: self.size,
             items: Vec::new(),
+            len: 0,
             first_point: self.index_points,
             points: Vec::new(),
         }
     }
 
-    pub fn push(&mut self, batch: &Batch, spot: Option<Spot>, piece: &mut Piece, index_interval: u64) {
-        let header = batch.header();
+    pub fn push(&mut self, batch: &Batch, piece: &mut Piece, index_interval: u64) {
+        self.push_packed(&Packed { pack: batch.bytes(), at: 0, spot: None }, piece, index_interval);
+    }
+
+    pub fn push_packed(&mut self, batch: &Packed<'_>, piece: &mut Piece, index_interval: u64) {
+        let (header, spot) = (batch.header(), batch.spot);
         if self.size - self.last_point_at >= index_interval {
             let point = Point { offset: self.end, position: self.size, max_timestamp: self.max_timestamp };
             piece.points.push(point);
@@ -172,17 +178,23 @@ impl Segment {
             self.last_point_at = self.size;
         }
         self.end = header.end_offset();
-        self.least_batch_bytes += batch.len() as u64;
+        self.least_batch_bytes += header.size() as u64;
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
         self.has_undated |= is_undated(header);
         if let Some(Spot { file, .. }) = spot {
             let Shared { first, last, bytes } =
                 self.shared.unwrap_or(Shared { first: file, last: file, bytes: 0 });
-            let bytes = bytes + batch.len() as u64;
+            let bytes = bytes + header.size() as u64;
             self.shared = Some(Shared { first: first.min(file), last: last.max(file), bytes });
         }
-        self.size += stored_len(batch, spot) as u64;
-        piece.items.push((batch.clone(), spot));
+        let stored_len = if spot.is_some() { POINTER } else { SEAL + header.size() };
+        self.size += stored_len as u64;
+        piece.len += stored_len;
+        let is_its_pack = |pack: &Bytes| std::ptr::eq(&pack[..], &batch.pack[..]);
+        match piece.items.last_mut().filter(|last| is_its_pack(&last.0)) {
+            Some((_, part, None)) if part.end == batch.at && spot.is_none() => part.end += header.size(),
+            _ => piece.items.push((batch.pack.clone(), batch.at..batch.at + header.size(), spot)),
+        }
     }
 }
 
@@ -191,15 +203,13 @@ pub(crate) fn is_undated(header: BatchHeader<'_>) -> bool {
     header.record_count() > 0 && header.base_timestamp().min(header.max_timestamp()) < 0
 }
 
-fn stored_len(batch: &Batch, spot: Option<Spot>) -> usize {
-    if spot.is_some() { POINTER } else { SEAL + batch.len() }
-}
-
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
     position: u64,
-    items: Vec<(Batch, Option<Spot>)>,
+    /// Batches that lie side by side, as a part of their pack.
+    items: Vec<(Bytes, Range<usize>, Option<Spot>)>,
+    len: usize,
     first_point: u64,
     points: Vec<Point>,
 }
@@ -217,10 +227,20 @@ impl Piece {
         self.items = Vec::new();
     }
 
+    fn batches(&self) -> impl Iterator<Item = (&[u8], Option<Spot>)> {
+        self.items.iter().flat_map(|(pack, part, spot)| {
+            let mut rest = &pack[part.clone()];
+            std::iter::from_fn(move || {
+                let size = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest).size())?;
+                Some((rest.split_off(..size)?, *spot))
+            })
+        })
+    }
+
     pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
         bytes.clear();
-        bytes.reserve(self.items.iter().map(|(batch, spot)| stored_len(batch, *spot)).sum());
-        for (batch, spot) in &self.items {
+        bytes.reserve(self.len);
+        for (batch, spot) in self.batches() {
             let seal = seal(self.file, self.position + bytes.len() as u64, batch);
             if let Some(Spot { file, position }) = spot {
                 bytes.put_u32_le(!seal);

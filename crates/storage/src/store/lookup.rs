@@ -106,7 +106,7 @@ impl Store {
             from = chunk.until;
         }
         Lookup::Found(Span::of(
-            log.tail.ending_after(from).cloned().map(Batches::from),
+            log.tail.ending_after(from).map(Batches::from),
             from..before,
             query.pick,
         ))
@@ -158,7 +158,7 @@ impl Store {
         };
         // A span would take a handle of each batch that fits without the overhead.
         if let Some(log) = self.logs.get(&id).filter(|log| log.tail.from() <= from) {
-            return Lookup::Found(log.tail.ending_after(from).cloned().take_while(fits).collect());
+            return Lookup::Found(log.tail.ending_after(from).take_while(fits).collect());
         }
         let query = Query { reader: Reader::Broker, id, offsets: from..before, pick: Pick::Bytes(max_bytes) };
         self.look_up(&query).map(|span| span.into_batches().take_while(fits).collect())

@@ -110,7 +110,7 @@ impl Store {
             Some(segment) => Source::Segment(segment),
             None => {
                 let batches = log.tail.ending_after(cursor.offset);
-                Source::Memory(batches.take_while(|it| it.header().end_offset() <= end).cloned().collect())
+                Source::Memory(batches.take_while(|it| it.header().end_offset() <= end).collect())
             }
         };
         let later_segments = log.segments().iter().filter(|segment| segment.base >= cursor.offset);

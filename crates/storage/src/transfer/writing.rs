@@ -53,7 +53,7 @@ impl Draft {
             (self.end, self.is_empty) = (end, false);
             let segment = self.segment.get_or_insert_with(|| Segment::new(file, base, range.arrived));
             let piece = piece.get_or_insert_with(|| segment.begin_piece());
-            segment.push(&batch, None, piece, limits.index_interval);
+            segment.push(&batch, piece, limits.index_interval);
             segment.arrived = range.arrived;
         }
         Ok(piece)
