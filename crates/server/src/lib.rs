@@ -29,6 +29,7 @@ mod open_files;
 #[doc(hidden)]
 pub mod peer;
 mod process;
+mod recycling;
 mod start;
 mod workers;
 
@@ -39,5 +40,6 @@ pub use floating::FloatingIp;
 pub use listeners::{ClientListener, Protocol};
 pub use peer::Secret;
 pub use process::exit_soon;
+pub use recycling::Recycling;
 pub use shoal_node::quorum::{Copies, Instruction, Report, Step, next_step_of_adopt, next_step_of_init};
 pub use start::{Config, run};

@@ -14,11 +14,13 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 use clap::{CommandFactory, Parser};
+use mimalloc::MiMalloc;
 use shoal_base::Versions;
+use shoal_server::Recycling;
 
 /// A fifth of a broker's CPU went to the system's allocator: see journal/allocator.md.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycling<MiMalloc> = Recycling(MiMalloc);
 
 /// A replicated, partitioned message log that speaks the Kafka protocol.
 #[derive(Parser)]

@@ -108,6 +108,7 @@ impl DataLoop {
     }
 
     pub fn run(mut self) -> Result<(), Error> {
+        crate::recycling::begin_on_this_thread();
         let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut deadline = Some(Moment::START);
         loop {
