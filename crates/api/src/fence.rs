@@ -2,7 +2,7 @@
 //!
 //! A client that gives a request up closes its connection, and may then ask for the opposite over another. The request can
 //! still arrive, and the close can be lost. So the controller and the coordinators fence a request that would undo a change
-//! from after its client was last *present*, which at first is when the connection opened.
+//! from after its client was last known to be *present*. That a connection has opened shows nothing, since that news may be as late.
 //!
 //! Most fenced requests are innocent, and many clients hand any error to the application. So the broker *probes*: it sends the
 //! first byte of the answer, and waits until the client's kernel has acknowledged that. A closed socket never does. If the
@@ -25,6 +25,8 @@ const YOUTH: Duration = Duration::from_secs(1);
 /// TCP sends a lost close again once the request before it is acknowledged, which takes a round trip and up to 40 ms.
 const CHANGE_AWAITS_CLOSE: Duration = Duration::from_millis(200);
 const COMMIT_AWAITS_CLOSE: Duration = Duration::from_millis(500);
+/// A handler that runs after a probe is charged to nobody.
+const LARGEST_PROBED_AHEAD: usize = 64 << 10;
 
 /// A moment of this broker's run, by each order that fences go by.
 #[derive(Clone, Copy)]
@@ -46,7 +48,7 @@ pub(crate) struct Probe {
 
 /// Writes pass it by, and count neither as requests nor as answers here.
 pub(crate) struct Fence {
-    opened: Tick,
+    pub opened: Point,
     pub present: Point,
     /// When the last request went in, and the one before it.
     last: Point,
@@ -67,11 +69,12 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub fn new(now: Point) -> Self {
+        let never = Point { index: 0, tick: Tick::default(), ..now };
         Self {
-            opened: now.tick,
-            present: now,
+            opened: now,
+            present: never,
             last: now,
-            previous: now,
+            previous: never,
             waits_since: now,
             quiet_since: now,
             has_next: false,
@@ -95,19 +98,37 @@ impl Fence {
         self.note_arrival(now);
         let (key, was_behind) =
             (request.header.key, std::mem::replace(&mut self.has_backlog, request.is_followed));
+        if self.last_key.is_some() {
+            self.previous = self.last;
+        }
         let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
-        (self.previous, self.last, self.has_next) = (self.last, now, request.is_followed);
+        (self.last, self.has_next) = (now, request.is_followed);
         self.has_spent_byte = false;
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
         let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
+        let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences
-            || deletes_records && !was_behind && self.ends_silence()
+            || deletes_after_silence
             || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
         // The answer to a request that it lay behind came after it was sent, and so will do.
-        let needs_new_byte = !was_behind || self.previous.index < forgotten;
-        needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO))
+        let needs_new_byte = deletes_after_silence || self.previous.index < forgotten;
+        let probe = needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO));
+        probe.or_else(|| self.probe_of_opening(request))
+    }
+
+    /// Until its client has been present, any decision would fence the request, which takes the controller a trip to say.
+    fn probe_of_opening(&mut self, request: &Request) -> Option<Probe> {
+        let is_due = request.requires_echo()
+            && self.present.index < self.opened.index
+            && request.memory() <= LARGEST_PROBED_AHEAD;
+        let sends_first_byte = self.previous.index < self.opened.index;
+        if is_due && sends_first_byte {
+            // It does for the answer to a request before this one.
+            self.previous = self.last;
+        }
+        is_due.then_some(Probe { shows: self.opened, sends_first_byte, ends_after: self.last.at })
     }
 
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
@@ -136,9 +157,9 @@ impl Fence {
     pub fn sender(&self, connection: ConnectionId) -> Sender {
         Sender {
             connection: connection.0,
-            opened: self.opened,
+            opened: self.opened.tick,
             quiet_since: self.quiet_since.tick,
-            spoke: self.previous.tick,
+            spoke: self.previous.tick.max(self.opened.tick),
             arrived: self.last.tick,
             present: self.present.tick,
         }

@@ -108,15 +108,16 @@ impl Leader {
     }
 }
 
-/// The original may have been given its broker's time or not, whatever the topic's config is now.
+/// The topic's codec or its type of timestamps may have changed since the original was stored.
 fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
-    let fits = |batch: &NewBatch| original.checksum.is_some_and(|it| it.get() == batch.header().checksum());
-    fits(batch)
-        || [NewBatch::set_log_append_time, NewBatch::set_create_time].iter().any(|date| {
-            let mut as_then = batch.clone();
-            date(&mut as_then, original.max_timestamp);
-            fits(&as_then)
-        })
+    let with_its_time = || {
+        let mut as_then = batch.clone();
+        as_then.set_log_append_time(original.max_timestamp);
+        as_then.header().checksum()
+    };
+    original.checksum.map(|it| it.get()).is_some_and(|it| {
+        it == batch.header().checksum() || Some(it) == batch.sent_checksum || it == with_its_time()
+    })
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.
