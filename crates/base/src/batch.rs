@@ -197,7 +197,7 @@ impl NewBatch {
     /// Copies the batch at the front of `bytes`.
     pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
         let bytes = bytes[..verified_size(bytes)?].to_vec();
-        Ok(Self { sent_checksum: Some(header_of(&bytes).checksum()), bytes })
+        Ok(Self { sent_checksum: Some(BatchHeader::of_verified(&bytes).checksum()), bytes })
     }
 
     /// Wraps `count` records that are already encoded, and not compressed.
