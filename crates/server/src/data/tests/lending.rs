@@ -76,6 +76,6 @@ fn a_loan_that_is_old_leaves_the_parsing_to_the_data_thread() {
     let (_, mut connection) = loan.into_connections().next().unwrap();
     let long_ago = clock::moment();
     thread::sleep(LOAN_PARSES_FOR);
-    crate::net::Lendable::read_ahead(&mut *connection, long_ago, &mut broker.scratch);
+    crate::net::Lendable::read_ahead(&mut connection, long_ago, &mut broker.scratch);
     assert!(connection.framed.has_frame());
 }
