@@ -15,9 +15,9 @@ use crate::reassignment;
 
 /// A few seconds' work for a fast disk, so that it has more to do until the next survey. The brokers set the speed themselves.
 const BYTES_PER_BROKER: Threshold<u64> =
-    threshold!("controller: bytes arriving at a broker", 4 << 30, 4 << 10);
+    threshold!("controller: bytes arriving at a broker", 4 << 30, 256);
 /// So many may arrive whatever their sizes, since one leader alone may send too slowly.
-const LEAST_ARRIVALS: u64 = 8;
+const LEAST_ARRIVALS: Threshold<u64> = threshold!("controller: large replicas arriving at a broker", 8, 1);
 /// Even an empty replica is work for the thread that writers wait for.
 const ARRIVALS_PER_BROKER: Threshold<u32> = threshold!("controller: replicas arriving at a broker", 512, 1);
 const MOVES_IN_FLIGHT: Threshold<usize> = threshold!("controller: moves in flight", 2000, 4);
@@ -40,7 +40,7 @@ struct Arrivals {
 impl Arrivals {
     fn add(&mut self, size: u64) {
         self.count += 1;
-        self.bytes += size.min(BYTES_PER_BROKER.get() / LEAST_ARRIVALS);
+        self.bytes += size.min(BYTES_PER_BROKER.get() / LEAST_ARRIVALS.get());
     }
 }
 

@@ -81,7 +81,9 @@ fn draw_setup(seed: u64) -> Setup {
 /// Some seeds lower none, some a few and some nearly all, since one low threshold can hide what lies behind another.
 fn draw_thresholds(dice: &mut Dice) -> Lowered {
     let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
-    let lower = |name| dice.chance(share).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
+    // No log of a seed is long enough for a transfer otherwise.
+    let share_of = |name| if name == "replication: bytes of a range" { 0.75 } else { share };
+    let lower = |name| dice.chance(share_of(name)).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
     thresholds::all().into_iter().filter_map(lower).collect()
 }
 

@@ -119,6 +119,31 @@ impl Blow {
         victims.iter().for_each(|&broker| self.sim.stop_failing_reads(broker));
     }
 
+    /// A broker stays away until it is far behind, and is slow to write the segments that it is then sent.
+    pub(super) async fn strike_amid_a_transfer(&mut self) {
+        let (sim, victim) = (&self.sim.clone(), self.victim);
+        sim.crash(victim);
+        sim.sleep(self.dice.span(secs(1), secs(3))).await;
+        let jobs = || sim.tally_of("storage: jobs of transfers");
+        let (before, began) = (jobs(), sim.now());
+        sim.start(victim);
+        while jobs() == before {
+            if sim.now() - began > secs(5) {
+                return;
+            }
+            sim.sleep(ms(1)).await;
+        }
+        sim.delay_jobs(victim, JobKind::Segments, self.dice.up_to(ms(100)));
+        match self.dice.between(0, 7) {
+            0 => self.power_cut().await,
+            1 => self.blackout().await,
+            2 | 3 => self.reset_connections().await,
+            4 | 5 => self.fill_disk().await,
+            _ => self.fail_reads().await,
+        }
+        sim.delay_jobs(victim, JobKind::Segments, Duration::ZERO);
+    }
+
     async fn trouble_disks(&mut self, begin: impl Fn(&Sim, BrokerId, Drive)) {
         let drives = self.drives();
         drives.iter().for_each(|&drive| begin(&self.sim, self.victim, drive));

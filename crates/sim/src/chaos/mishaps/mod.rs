@@ -72,6 +72,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "full disk" fill_disk,
     2 "full disk, every machine" fill_every_disk,
     4 "full disk, every machine, as a leader dies amid a commit" fill_every_disk_amid_a_commit,
+    6 "one of those amid a transfer of segments" strike_amid_a_transfer,
     2 "flipped bit" flip_bit forgets true,
     1 "truncated file" truncate_file forgets true,
     2 "wiped disk" wipe forgets true,
