@@ -57,6 +57,7 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
     with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
+            subprocess.run(["sync", session.cluster.folder], check=True)  # Discarding its blocks stalls the others.
             time.sleep(1.2)  # A broker takes its writers to be live for a second.
         await_return(session)
         live()
