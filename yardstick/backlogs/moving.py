@@ -54,6 +54,8 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
     session.check("old")
     disk_mb_s = synced_mb_s(session)
     session.part_zones()
+    if has_writers and session.row.ms:
+        time.sleep(7)  # BBR believes in a connection's old round trip for 10 s.
     with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
@@ -73,8 +75,8 @@ def rebuild_alone(session: Session) -> Iterator[Json]:
 
 
 def away(session: Session) -> Iterator[Json]:
-    session.create({"old": [[0, 1, 2]]})
     session.part_zones()
+    session.create({"old": [[0, 1, 2]]})
     writer, large = session.client("java"), {"batch.size": 10**6, "linger.ms": 30}
     session.write("old", writer, "begin_writing", rate=3000, bytes=10_000, producers=6, settings=large)
     with session.live_writers() as live:

@@ -24,8 +24,8 @@ const FALL: f64 = 0.7;
 const LEAST_RATE: Threshold<u64> = threshold!("replication: least rate of catching up", 16 << 20, 64 << 10);
 /// Beside live writers it begins at this many times the least.
 const FIRST_RATE: f64 = 4.0;
-/// Whatever writers suffer, followers get this many times what they are missing meanwhile. So one is back in less time than it was away.
-const OUTRUN: f64 = 2.5;
+/// Whatever writers suffer, followers also get this many times what they miss meanwhile. So one is back in less time than it was away.
+const OUTRUN: f64 = 2.0;
 /// After so long without a write, nobody can suffer.
 const IDLE: Duration = Duration::from_secs(1);
 /// The rates hold although a poll comes this late.
@@ -211,6 +211,6 @@ mod tests {
     fn it_outruns_what_followers_miss_whatever_writers_suffer() {
         let (pace, ever_longer) = (&mut Pace::default(), std::cell::Cell::new(1.0));
         let rate = run(pace, 5, 40, |_| Some(ever_longer.replace(ever_longer.get() * 1.005) as u64));
-        assert!((100..130).contains(&rate), "{rate} MB a second");
+        assert!((85..110).contains(&rate), "{rate} MB a second");
     }
 }
