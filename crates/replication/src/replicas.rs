@@ -7,12 +7,12 @@ use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, e
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
+use crate::barrier::Barrier;
 use crate::catch_up::{CatchUp, Pace};
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
-use crate::echo::Echoes;
 use crate::expiry::Expiries;
 use crate::inquiry::{Inquiries, Leftover};
 use crate::link::{LinkId, Links};
@@ -37,7 +37,7 @@ pub struct Replicas {
     pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    pub(crate) echoes: Echoes,
+    pub(crate) echo_asked: Asked,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) catch_up: CatchUp,
     /// Neither a controller nor any peer has been heard for seconds.
@@ -82,7 +82,7 @@ impl Replicas {
             parked: Vec::new(),
             attempts: 0,
             rounds: 0,
-            echoed: 0,
+            barrier: Barrier::default(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
         };
@@ -96,7 +96,7 @@ impl Replicas {
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
             expected_leftovers: BTreeSet::new(),
-            echoes: Echoes::default(),
+            echo_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
             catch_up: CatchUp::default(),
             cut_off: false,
@@ -118,6 +118,7 @@ impl Replicas {
     pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
+            self.cx.barrier.handle_new_controller(now.at);
         }
     }
 
@@ -154,6 +155,7 @@ impl Replicas {
         self.set_time(now);
         self.read_storage_notices();
         self.release_synced();
+        self.review_barrier();
         let health = self.cx.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
@@ -191,6 +193,7 @@ impl Replicas {
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
+        self.send_questions(outputs);
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         self.cx.links.flush(outputs);
@@ -204,6 +207,7 @@ impl Replicas {
         earliest([
             unread_notices,
             self.review_at,
+            self.cx.barrier.deadline(),
             self.catch_up.due,
             self.comparison.deadline(),
             self.cx.store.deadline(),

@@ -302,8 +302,12 @@ impl ControlPlane {
             match output {
                 quorum::Output::Send { to, message } => {
                     last.take_if(|(sent, _)| *sent != message);
-                    let (_, sealed) =
-                        last.get_or_insert_with(|| (message.clone(), self.seal(&Letter::Quorum(message))));
+                    let (_, sealed) = last.get_or_insert_with(|| {
+                        (
+                            message.clone(),
+                            self.seal(self.quorum.site(Some(&message)), &Letter::Quorum(message)),
+                        )
+                    });
                     self.outputs.push(ControlOutput::Message(to, sealed.clone()));
                 }
                 quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
@@ -370,7 +374,8 @@ impl ControlPlane {
                     self.post(to, &Letter::Datagram(message))
                 }
                 membership::Output::Send { to, message, way: Way::Udp } => {
-                    self.outputs.push(ControlOutput::Datagram(to, self.seal(&message)));
+                    self.outputs
+                        .push(ControlOutput::Datagram(to, self.seal(self.quorum.site(None), &message)));
                 }
                 membership::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 membership::Output::Lost(broker) => {
@@ -518,12 +523,12 @@ impl ControlPlane {
     }
 
     fn post(&mut self, to: SocketAddr, letter: &Letter) {
-        self.outputs.push(ControlOutput::Message(to, self.seal(letter)));
+        self.outputs.push(ControlOutput::Message(to, self.seal(self.quorum.site(None), letter)));
     }
 }
 
 /// Only a new run is a suspect, which others must vouch for.
 fn exit_of_a_reverted_run() -> ControlOutput {
-    let reason = "this machine was put back to a snapshot while the broker ran; start the broker again";
+    let reason = "this broker has forgotten what others remember, as if it had been put back to a snapshot; start it again";
     ControlOutput::Exit(Err(reason.to_owned()))
 }

@@ -112,8 +112,6 @@ pub struct Progress {
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
     pub last_transfer: Option<Box<LastTransfer>>,
-    /// The last round in which it knew of no later epoch.
-    pub checked: u64,
 }
 
 impl Progress {
@@ -135,7 +133,6 @@ impl Progress {
             durability: Durability::default(),
             stranded_at: None,
             last_transfer: None,
-            checked: 0,
         }
     }
 
