@@ -201,6 +201,27 @@ fn half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut() {
 }
 
 #[test]
+fn so_is_half_a_transfer() {
+    let lowered = [("replication: bytes of a range", 1)].into();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        sim.wipe(B, &[Drive::Logs]);
+        sim.delay_jobs(A, JobKind::Reads, ms(300));
+        sim.start(B);
+        let end = || sim.log_of(B, &partition).map_or(0, |log| log.end);
+        sim.expect(FAILOVER, "B has adopted a segment", || end() > 0).await;
+        sim.cut_power(A);
+        sim.delay_jobs(A, JobKind::Reads, ms(0));
+        sim.sleep(secs(1)).await;
+        assert!(end() <= 100 && sim.tally_of("storage: jobs of transfers") > 0, "{}", end());
+        sim.cut_power(B);
+        sim.sleep(secs(5)).await;
+        force_on(sim, &partition, Some(&backup)).await;
+        assert_both_hold_the_backup(sim, &partition).await;
+    });
+}
+
+#[test]
 fn a_deletion_between_two_forced_elections_spares_the_records_that_come_back() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
