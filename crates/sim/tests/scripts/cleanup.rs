@@ -206,7 +206,7 @@ fn so_is_half_a_transfer() {
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;
         sim.wipe(B, &[Drive::Logs]);
-        sim.delay_jobs(A, JobKind::Reads, ms(300));
+        sim.delay_jobs(A, JobKind::Reads, ms(450));
         sim.start(B);
         let end = || sim.log_of(B, &partition).map_or(0, |log| log.end);
         sim.expect(FAILOVER, "B has adopted a segment", || end() > 0).await;
