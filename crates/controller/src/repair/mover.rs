@@ -14,8 +14,7 @@ use crate::layout::{Layout, Seat, Seats};
 use crate::reassignment;
 
 /// A few seconds' work for a fast disk, so that it has more to do until the next survey. The brokers set the speed themselves.
-const BYTES_PER_BROKER: Threshold<u64> =
-    threshold!("controller: bytes arriving at a broker", 4 << 30, 256);
+const BYTES_PER_BROKER: Threshold<u64> = threshold!("controller: bytes arriving at a broker", 4 << 30, 256);
 /// So many may arrive whatever their sizes, since one leader alone may send too slowly.
 const LEAST_ARRIVALS: Threshold<u64> = threshold!("controller: large replicas arriving at a broker", 8, 1);
 /// Even an empty replica is work for the thread that writers wait for.

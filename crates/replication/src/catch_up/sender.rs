@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, Offset, PartitionId, encode, mark};
+use shoal_base::{Frame, Moment, Offset, PartitionId, Threshold, encode, mark, threshold};
 use shoal_storage::LoadedRange;
 
 use super::bulk::Connections;
@@ -21,7 +21,7 @@ use crate::role::Role;
 use crate::{LinkId, Output};
 
 /// An interruption costs the segment that is under way, so a longer one is split: after so many ranges, or this time.
-const RANGES_OF_A_SEGMENT: usize = 128;
+const RANGES_OF_A_SEGMENT: Threshold<usize> = threshold!("replication: ranges of a segment", 128, 2);
 const LONGEST_SEGMENT: Duration = Duration::from_secs(5);
 /// A log that has fallen so far behind again, while the follower adopted its last segment, gets another turn.
 const RANGES_WORTH_GOING_ON: usize = 32;
@@ -242,7 +242,7 @@ impl Sender {
                 });
             let (size, began) =
                 log.segment.map_or((expected_bytes, cx.now.at), |(size, at)| (size + expected_bytes, at));
-            let is_long = size >= RANGES_OF_A_SEGMENT * most || cx.now.at - began >= LONGEST_SEGMENT;
+            let is_long = size >= RANGES_OF_A_SEGMENT.get() * most || cx.now.at - began >= LONGEST_SEGMENT;
             let ends_segment = rest.is_none_or(|rest| is_long && rest >= size as u64 / 2);
             mark!("replication: a transfer splits a segment", if ends_segment && rest.is_some());
             let (offsets, content) = (log.asked..until, Content::Loading(0));

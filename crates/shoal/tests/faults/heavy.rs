@@ -167,7 +167,13 @@ fn large_batches_that_outrun_the_disks_are_not_lost_with_the_power() {
 #[test]
 fn a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power() {
     under_load(Setup::of(3), |cluster| {
-        let freight = Stream { name: "freight".into(), producers: 8, rate: 400.0, value_bytes: 500..=30_000, ..crowd() };
+        let freight = Stream {
+            name: "freight".into(),
+            producers: 8,
+            rate: 400.0,
+            value_bytes: 500..=30_000,
+            ..crowd()
+        };
         let freight = Load::of(cluster, freight, Duration::from_secs(20), REQUEST_TIMEOUT);
         // Each copy in turn is made anew, so that in the end no other is left to read.
         sleep(Duration::from_secs(8));

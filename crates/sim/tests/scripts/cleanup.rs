@@ -202,11 +202,11 @@ fn half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut() {
 
 #[test]
 fn so_is_half_a_transfer() {
-    let lowered = [("replication: bytes of a range", 1)].into();
+    let lowered = [("replication: bytes of a range", 1), ("replication: ranges of a segment", 1)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;
         sim.wipe(B, &[Drive::Logs]);
-        sim.delay_jobs(A, JobKind::Reads, ms(450));
+        sim.delay_jobs(A, JobKind::Reads, ms(50));
         sim.start(B);
         let end = || sim.log_of(B, &partition).map_or(0, |log| log.end);
         sim.expect(FAILOVER, "B has adopted a segment", || end() > 0).await;
