@@ -13,7 +13,7 @@ It makes up for at most 250 ms of writes and 15 MB. A follower whose rounds take
 
 **The tests.** `replicas::a_follower_catches_up_under_a_load_that_outruns_rounds_of_a_fixed_size` was seen to fail without the fix. The case is `never-catches-up`.
 
-That left [a partition whose records are on disk](bug-busy-partition-never-catches-up.md) as it was.
+That left [a partition whose records are on disk](bug-busy-partition-never-catches-up.md) as it was. [A window and a pace](catching-up.md) have since replaced this fix and its cost.
 
 **The cost.** While a follower catches up under load, a live write on the same link may queue behind a larger round. We did not measure that. The backlog itself still shrinks by only one old round at a time, and a load of over
 about 5,000 batches for each round trip and sync on one link still outruns it.

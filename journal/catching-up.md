@@ -17,6 +17,8 @@ neither that thread nor the journal may see the batches. At 40 ms, 40 MB must be
 
 A copy that begins at a local start needs nothing more: `Restart` gives it the earlier producers, and ranges follow from there.
 
+The simulator lowers a range to a few hundred bytes in three seeds of four, and has a fault that strikes amid a transfer. Six planted bugs guard the rules.
+
 ## What we did not build
 
 | Option | Why not |
@@ -31,5 +33,5 @@ A copy that begins at a local start needs nothing more: `Restart` gives it the e
 
 The window grows until answers come 75 ms later than the quickest. What protects writers is a rate, since a small window on a long line still sends in bursts. It goes by the longest wait in each 100 ms.
 
-Our first guess was that the usual wait is known from before the catching up. But it changes just then: writes wait for three copies again, one of them perhaps far away. The rate fell to its least and stayed there
-for 1.5 s, until the median had moved. Now what was usual is forgotten as soon as the least rate has not helped, and after a minute anyway.
+Our first guess was that the usual wait is known from before the catching up. But it changes just then: writes wait for three copies again, one of them perhaps far away. In our first runs, where links also
+lacked TCP_NODELAY, the rate stayed at its least for 1.5 s, until the median had moved. Now what was usual is forgotten as soon as the least rate has not helped, and after a minute anyway.

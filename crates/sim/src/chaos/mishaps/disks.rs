@@ -126,15 +126,18 @@ impl Blow {
         sim.sleep(self.dice.span(secs(1), secs(3))).await;
         let jobs = || sim.tally_of("storage: jobs of transfers");
         let (before, began) = (jobs(), sim.now());
+        let delay_reads = |by| sim.brokers().into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Reads, by));
+        delay_reads(ms(20));
         sim.start(victim);
-        while jobs() == before {
-            if sim.now() - began > secs(5) {
-                return;
-            }
+        while jobs() == before && sim.now() - began < secs(5) {
             sim.sleep(ms(1)).await;
         }
+        delay_reads(Duration::ZERO);
+        if jobs() == before {
+            return;
+        }
         sim.delay_jobs(victim, JobKind::Segments, self.dice.up_to(ms(100)));
-        match self.dice.between(0, 7) {
+        match self.dice.between(0, 8) {
             0 => self.power_cut().await,
             1 => self.blackout().await,
             2 | 3 => self.reset_connections().await,
