@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../docs/known-issues.md).
 
-## Fixed (292)
+## Fixed (294)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [clocks-reset-apart](bug-clocks-reset-apart.md), [clocks-wrong-together](bug-clocks-wrong-together.md),
@@ -84,14 +84,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-acls-slow-restart](bug-many-acls-slow-restart.md), [many-batches-of-one-producer](bug-many-batches-of-one-producer.md),
   [move-to-full-disk](bug-move-to-full-disk.md), [moving-leader-stays](bug-moving-leader-stays.md),
   [new-voter-is-not-answered](bug-new-voter-is-not-answered.md), [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md),
-  [nobody-freezes](bug-nobody-freezes.md), [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
-  [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md), [promise-displaces-follow](bug-promise-displaces-follow.md),
-  [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md),
-  [routers-address](bug-routers-address.md), [skip-never-fills](bug-skip-never-fills.md), [slow-consumer-starves](bug-slow-consumer-starves.md),
-  [stale-names](bug-stale-names.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md), [sync-while-loading](bug-sync-while-loading.md),
-  [unfitting-patches-raise-no-alarm](bug-unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](bug-unheard-partition-stays-taken.md),
-  [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md), [unreadable-unused-block](bug-unreadable-unused-block.md),
-  [unvouched-leader-stays](bug-unvouched-leader-stays.md).
+  [nobody-freezes](bug-nobody-freezes.md), [odd-session-hangs-broker](bug-odd-session-hangs-broker.md), [own-name-is-loopback](bug-own-name-is-loopback.md),
+  [pair-swaps-addresses](bug-pair-swaps-addresses.md), [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md),
+  [promise-displaces-follow](bug-promise-displaces-follow.md), [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md),
+  [retention-starves-compaction](bug-retention-starves-compaction.md), [routers-address](bug-routers-address.md), [skip-never-fills](bug-skip-never-fills.md),
+  [slow-consumer-starves](bug-slow-consumer-starves.md), [stale-names](bug-stale-names.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md),
+  [sync-while-loading](bug-sync-while-loading.md), [unfitting-patches-raise-no-alarm](bug-unfitting-patches-raise-no-alarm.md),
+  [unheard-partition-stays-taken](bug-unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md),
+  [unreadable-unused-block](bug-unreadable-unused-block.md), [unvouched-leader-stays](bug-unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](bug-acl-remove-takes-both.md), [admin-answers-uncharged](bug-admin-answers-uncharged.md),
   [costly-chain](bug-costly-chain.md), [crowd-lock-out](bug-crowd-lock-out.md), [crowded-dashboard](bug-crowded-dashboard.md),
   [deleted-onlooker](bug-deleted-onlooker.md), [deleted-user-stays-in](bug-deleted-user-stays-in.md), [free-answers](bug-free-answers.md),
@@ -102,40 +102,40 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stranger-demotes](bug-stranger-demotes.md).
 - **Other broken promises:** [anchors-window](bug-anchors-window.md), [blind-witness](bug-blind-witness.md),
   [busy-controller-is-deposed](bug-busy-controller-is-deposed.md), [busy-log-starves-scrub](bug-busy-log-starves-scrub.md),
-  [candidate-helps-its-rival](bug-candidate-helps-its-rival.md), [closed-window-resets](bug-closed-window-resets.md),
-  [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [damage-not-read-again](bug-damage-not-read-again.md),
-  [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](bug-damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](bug-dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](bug-data-dir-list-makes-one-folder.md),
-  [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [demoted-leader-comes-back](bug-demoted-leader-comes-back.md),
-  [drained-broker-rejoins](bug-drained-broker-rejoins.md), [drought-is-called-healthy](bug-drought-is-called-healthy.md),
-  [election-waits-twice](bug-election-waits-twice.md), [far-zone](bug-far-zone.md), [former-controller-bars-take-over](bug-former-controller-bars-take-over.md),
-  [franz-go-waits](bug-franz-go-waits.md), [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md),
-  [half-hung-link-passes-its-trial](bug-half-hung-link-passes-its-trial.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
-  [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md), [invalid-certificate-is-loaded](bug-invalid-certificate-is-loaded.md),
-  [large-packets-lost](bug-large-packets-lost.md), [late-add-of-fenced-heir](bug-late-add-of-fenced-heir.md),
-  [lease-uses-up-the-wait-for-the-disk](bug-lease-uses-up-the-wait-for-the-disk.md), [limping-leader](bug-limping-leader.md),
-  [login-test-is-weaker](bug-login-test-is-weaker.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
-  [long-probation](bug-long-probation.md), [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
-  [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-goes-untold](bug-mended-damage-goes-untold.md),
-  [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
-  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md),
-  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
-  [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
-  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
-  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
-  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [restarts-starve-scrub](bug-restarts-starve-scrub.md),
-  [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md), [rivals-both-make-way](bug-rivals-both-make-way.md),
-  [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md),
-  [short-lines-too-large](bug-short-lines-too-large.md), [slow-network-drops-followers](bug-slow-network-drops-followers.md),
-  [slower-disk-carousel](bug-slower-disk-carousel.md), [slower-disk-then-blackout](bug-slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](bug-small-mismatches-with-kafka.md), [start-blames-the-write](bug-start-blames-the-write.md),
-  [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md), [tcp-blocked](bug-tcp-blocked.md),
-  [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
+  [busy-partition-never-catches-up](bug-busy-partition-never-catches-up.md), [candidate-helps-its-rival](bug-candidate-helps-its-rival.md),
+  [closed-window-resets](bug-closed-window-resets.md), [crash-beside-silent-voter](bug-crash-beside-silent-voter.md),
+  [damage-not-read-again](bug-damage-not-read-again.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](bug-damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](bug-dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](bug-data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](bug-deleted-value-never-compacted.md),
+  [demoted-leader-comes-back](bug-demoted-leader-comes-back.md), [drained-broker-rejoins](bug-drained-broker-rejoins.md),
+  [drought-is-called-healthy](bug-drought-is-called-healthy.md), [election-waits-twice](bug-election-waits-twice.md), [far-zone](bug-far-zone.md),
+  [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [franz-go-waits](bug-franz-go-waits.md),
+  [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [half-hung-link-passes-its-trial](bug-half-hung-link-passes-its-trial.md),
+  [hangs-up-without-controller](bug-hangs-up-without-controller.md), [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md),
+  [invalid-certificate-is-loaded](bug-invalid-certificate-is-loaded.md), [large-packets-lost](bug-large-packets-lost.md),
+  [late-add-of-fenced-heir](bug-late-add-of-fenced-heir.md), [lease-uses-up-the-wait-for-the-disk](bug-lease-uses-up-the-wait-for-the-disk.md),
+  [limping-leader](bug-limping-leader.md), [login-test-is-weaker](bug-login-test-is-weaker.md),
+  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [long-probation](bug-long-probation.md),
+  [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
+  [mended-damage-goes-untold](bug-mended-damage-goes-untold.md), [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md),
+  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
+  [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
+  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md),
+  [proxy-reload](bug-proxy-reload.md), [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md),
+  [reassignment-undone](bug-reassignment-undone.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
+  [repeated-damage-voids-election](bug-repeated-damage-voids-election.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
+  [restarts-starve-scrub](bug-restarts-starve-scrub.md), [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md),
+  [rivals-both-make-way](bug-rivals-both-make-way.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md),
+  [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
+  [slow-network-drops-followers](bug-slow-network-drops-followers.md), [slower-disk-carousel](bug-slower-disk-carousel.md),
+  [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [small-mismatches-with-kafka](bug-small-mismatches-with-kafka.md),
+  [start-blames-the-write](bug-start-blames-the-write.md), [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md),
+  [tcp-blocked](bug-tcp-blocked.md), [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [unopenable-segment-counts-as-full](bug-unopenable-segment-counts-as-full.md),
   [upgrade-never-run](bug-upgrade-never-run.md), [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md),
   [young-gap](bug-young-gap.md).
 
-## Partly fixed (22)
+## Partly fixed (21)
 
 - **Crashes and hangs:** [full-cluster-stays-full](bug-full-cluster-stays-full.md), [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
@@ -143,12 +143,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
   [many-users-stop-writes](bug-many-users-stop-writes.md), [nobody-locks-out](bug-nobody-locks-out.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
-- **Other broken promises:** [busy-partition-never-catches-up](bug-busy-partition-never-catches-up.md), [flood-refuses-writes](bug-flood-refuses-writes.md),
-  [placement-leaves-a-gap](bug-placement-leaves-a-gap.md), [proposed-without-controller](bug-proposed-without-controller.md),
-  [rare-seeds-stall](bug-rare-seeds-stall.md), [retry-across-a-change-of-form](bug-retry-across-a-change-of-form.md),
-  [slow-and-lossy-leader](bug-slow-and-lossy-leader.md), [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md),
-  [sometimes-in-time](bug-sometimes-in-time.md), [starved-failover-is-late](bug-starved-failover-is-late.md),
-  [unlisted-client-waits](bug-unlisted-client-waits.md).
+- **Other broken promises:** [flood-refuses-writes](bug-flood-refuses-writes.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
+  [proposed-without-controller](bug-proposed-without-controller.md), [rare-seeds-stall](bug-rare-seeds-stall.md),
+  [retry-across-a-change-of-form](bug-retry-across-a-change-of-form.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
+  [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
+  [starved-failover-is-late](bug-starved-failover-is-late.md), [unlisted-client-waits](bug-unlisted-client-waits.md).
 
 ## Tried without success (2)
 
