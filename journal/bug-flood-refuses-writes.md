@@ -14,7 +14,7 @@ An independent check then showed a plainer refusal: with syncs of 50 ms and 200 
 **The cause** was not the disks. A link carries 16 MiB that its follower has not synced. A partition that found this window full was fed like a follower that is catching up: one megabyte, and then nothing until that was synced.
 So a flood slowed its own partition to a sixteenth, 20 MB a second here, and kept it there. The 64 MiB that a broker takes on then needed over 3 s.
 
-**The fix.** A partition whose producers are waiting for that follower has a queue of its own, whose rounds overlap until half the window is in flight (`replication/src/catch_up.rs`). The other half is left to partitions that are not behind.
+**The fix.** A partition whose producers are waiting for that follower has a queue of its own, whose rounds overlap until half the window is in flight (`replication/src/catch_up/rounds.rs`). The other half is left to partitions that are not behind.
 Rebuilds, and followers that no write waits for, go on as before.
 
 **The tests.** `floods::a_burst_that_overflows_the_links_is_not_refused`, in the simulator. Without the fix it refused 34 of 100 writes. The case `overload-refuses-nothing` got 75 and 90 of its 1,200 writes through without the fix, and all of them in five runs of
