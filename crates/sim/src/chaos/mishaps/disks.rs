@@ -126,7 +126,8 @@ impl Blow {
         sim.sleep(self.dice.span(secs(1), secs(3))).await;
         let jobs = || sim.tally_of("storage: jobs of transfers");
         let (before, began) = (jobs(), sim.now());
-        let delay_reads = |by| sim.brokers().into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Reads, by));
+        let delay_reads =
+            |by| sim.brokers().into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Reads, by));
         delay_reads(ms(20));
         sim.start(victim);
         while jobs() == before && sim.now() - began < secs(5) {
