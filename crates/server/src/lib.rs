@@ -25,6 +25,7 @@ mod lobby;
 mod mail;
 mod names;
 mod net;
+mod oauth_keys;
 mod open_files;
 #[doc(hidden)]
 pub mod peer;
@@ -38,6 +39,7 @@ pub use control::{Console, NoReport, Probe};
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use listeners::{ClientListener, Protocol};
+pub use oauth_keys::OAuth;
 pub use peer::Secret;
 pub use process::exit_soon;
 pub use recycling::Recycling;
