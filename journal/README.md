@@ -38,6 +38,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
+- [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.
 - [gathering-under-congestion](gathering-under-congestion.md): a longer wait that makes writes quicker, while the network is full.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
