@@ -60,7 +60,11 @@ impl Request {
         Self::parse_with(frame, &Bytes::copy_from_slice, is_overdue)
     }
 
-    fn parse_with(frame: &[u8], keep: &dyn Fn(&[u8]) -> Bytes, is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
+    fn parse_with(
+        frame: &[u8],
+        keep: &dyn Fn(&[u8]) -> Bytes,
+        is_overdue: &dyn Fn() -> bool,
+    ) -> Result<Self, Malformed> {
         let (header, client_id, body) = Header::read(frame)?;
         let client_id = SmallVec::from_slice(&client_id[..client_id.len().min(table::LONGEST_CLIENT_NAME)]);
         let Some(api) = table::find(header) else {

@@ -36,7 +36,9 @@ impl Batches {
 
     pub fn split(self) -> impl Iterator<Item = Batch> {
         let mut rest = self.bytes;
-        iter::from_fn(move || (!rest.is_empty()).then(|| Batch(rest.split_to(BatchHeader::of_verified(&rest).size()))))
+        iter::from_fn(move || {
+            (!rest.is_empty()).then(|| Batch(rest.split_to(BatchHeader::of_verified(&rest).size())))
+        })
     }
 
     /// The last must end after `offset`.

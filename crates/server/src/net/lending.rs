@@ -119,11 +119,7 @@ impl<T: Lendable> Loan<T> {
     }
 
     /// The same for connections that have left their slots, whose tasks come to `total` calls.
-    pub fn share(
-        now: Moment,
-        total: usize,
-        lent: impl ExactSizeIterator<Item = (Task, T)>,
-    ) -> Vec<Self> {
+    pub fn share(now: Moment, total: usize, lent: impl ExactSizeIterator<Item = (Task, T)>) -> Vec<Self> {
         let (count, calls_each) = (lent.len(), total.div_ceil(total.div_ceil(CALLS_A_LOAN).max(1)));
         let (mut loans, mut room) = (Vec::new(), 0);
         for (task, connection) in lent {

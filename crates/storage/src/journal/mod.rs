@@ -389,7 +389,8 @@ impl Journal {
             return;
         }
         let next = Payload::reusing(mem::take(&mut self.spare_payload));
-        let (mut payload, weight) = (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
+        let (mut payload, weight) =
+            (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
         payload.close();
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
         let is_shared = self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits);

@@ -50,7 +50,9 @@ impl Payload {
         self.has_records |= matches!(change, Change::Append { .. } | Change::Adopt(_));
         self.has_commit |= matches!(change, Change::Commit(_));
         match change {
-            Change::Append { arrived, committed, batch: Stored(batch) } if batch.len() as u64 >= large_batch => {
+            Change::Append { arrived, committed, batch: Stored(batch) }
+                if batch.len() as u64 >= large_batch =>
+            {
                 const APPEND: u32 = 0;
                 encode_onto(&mut self.bytes, &(id, APPEND, arrived, committed, batch.len()));
                 let position = self.len();
@@ -99,7 +101,8 @@ mod tests {
 
     fn entries(count: usize) -> impl Iterator<Item = Entry> {
         (0..count).map(|n| {
-            let batch = Stored(NewBatch::wrap(&vec![n as u8; n * 37 % 300], 1, 0, None).place(0, LeaderEpoch(0)));
+            let batch =
+                Stored(NewBatch::wrap(&vec![n as u8; n * 37 % 300], 1, 0, None).place(0, LeaderEpoch(0)));
             let change = match n % 4 {
                 3 => Change::Commit(1 << (n % 63)),
                 _ => Change::Append { arrived: ClusterTime::default(), committed: n as i64, batch },

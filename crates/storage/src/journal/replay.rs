@@ -91,7 +91,11 @@ impl<'a> Replay<'a> {
             self.length += size;
             let entries =
                 shoal_base::decode(&payload).map_err(|_| io::Error::other(crate::OtherVersion("journal")))?;
-            return Ok(Some(Replayed { entries, len: payload.len(), shared_at: is_shared.then_some((mark.shared, size)) }));
+            return Ok(Some(Replayed {
+                entries,
+                len: payload.len(),
+                shared_at: is_shared.then_some((mark.shared, size)),
+            }));
         }
         not_found
     }

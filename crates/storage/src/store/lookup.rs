@@ -105,11 +105,7 @@ impl Store {
             }
             from = chunk.until;
         }
-        Lookup::Found(Span::of(
-            log.tail.ending_after(from).map(Batches::from),
-            from..before,
-            query.pick,
-        ))
+        Lookup::Found(Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick))
     }
 
     /// Loads what a look-up is about to need, unless the disk has enough to do. Returns whether that is loaded or on its way.
