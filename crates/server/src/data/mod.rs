@@ -108,6 +108,7 @@ impl DataLoop {
     }
 
     pub fn run(mut self) -> Result<(), Error> {
+        crate::recycling::begin_on_this_thread();
         let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut deadline = Some(Moment::START);
         loop {
@@ -148,6 +149,10 @@ impl DataLoop {
     fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
         self.stopwatch.restart(clock::moment());
         self.plane.poll(now, outputs);
+        self.clients.scheduler.expect(outputs.iter().filter_map(|output| match *output {
+            DataOutput::Reply(client, _) => Some(client),
+            _ => None,
+        }));
         if !self.plane.large_answers().is_empty() {
             self.clients.scheduler.charge_for_answers(
                 now.at,
@@ -165,6 +170,8 @@ impl DataLoop {
 
     fn note_events(&mut self) {
         let now = clock::moment();
+        let clients = self.reactor.events().filter(|&(source, ..)| source == Source::Client);
+        self.clients.scheduler.expect(clients.map(|(_, id, _)| ConnectionId(id)));
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
