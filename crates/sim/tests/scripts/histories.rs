@@ -1,7 +1,7 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Drive, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Cut, Drive, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
@@ -192,5 +192,33 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
         sim.sleep(secs(5)).await;
         sim.settle().await;
         assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, 1) == acknowledged), [true; 2]);
+    });
+}
+
+/// B says that the metadata has not changed, while it has yet to show its last batch. Each answer is checked as it comes.
+#[test]
+fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(A);
+        producer.write().await;
+        sim.filter(&sim.all_but(&[A]), &[A], Cut::Udp);
+        sim.cut(&[A], &[B]);
+        sim.revert(&snapshot);
+        sim.expect(FAILOVER, "it is back", || sim.log_of(A, &partition).is_some()).await;
+        sim.timeout(ms(20), sim.scribble(&partition, 1)).await;
+        let asked = partition.clone();
+        sim.spawn(async move |sim| {
+            loop {
+                _ = sim.latest_offset(&mut sim.connect(A), &asked).await;
+                sim.sleep(ms(1)).await;
+            }
+        });
+        sim.mend(&[A], &[B]);
+        sim.filter(&[B], &[A], Cut::Udp);
+        sim.sleep(secs(2)).await;
+        sim.heal();
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().committed, 2);
     });
 }

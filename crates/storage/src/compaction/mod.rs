@@ -339,7 +339,7 @@ impl Pass {
         }
         let output = self.outputs.last_mut().expect("one was just made if need be");
         let mut piece = output.begin_piece();
-        batches.iter().for_each(|batch| output.push(batch, None, &mut piece, self.limits.index_interval));
+        batches.iter().for_each(|batch| output.push(batch, &mut piece, self.limits.index_interval));
         output.arrived = input.arrived;
         piece.write(disk, &mut Vec::new(), true)
     }
@@ -355,7 +355,8 @@ mod tests {
 
     #[test]
     fn a_slice_ends_with_the_batch_that_has_inflated_enough() {
-        for (records, value_bytes) in [(1, 3 << 20), (60_000, 1)] {
+        // Where each slice ends, while noting and then while copying.
+        for (records, value_bytes, ends) in [(1, 3 << 20, &[3, 6, 1, 4, 7][..]), (60_000, 1, &[3, 6, 5, 7])] {
             let file = |number| FileId { partition: PartitionId { topic: TopicId(1), index: 0 }, number };
             let (disk, time) = (MemoryDisk::new(), Timekeeper::default().time(Now::default()));
             let mut input = Segment::new(file(1), 0, time);
@@ -365,7 +366,6 @@ mod tests {
                 (0..records).for_each(|_| builder.push(0, Some(b"key"), Some(&vec![0; value_bytes])));
                 input.push(
                     &builder.finish(Codec::Zstd, None).place(at * records, LeaderEpoch(0)),
-                    None,
                     &mut piece,
                     1,
                 );
@@ -379,7 +379,7 @@ mod tests {
                 pass.run(&disk);
                 batches.extend(Some(pass.cursor / records).filter(|&it| it > 0));
             }
-            assert_eq!((&batches[..2], batches[3] - batches[2], batches.len()), (&[3, 6][..], 3, 5));
+            assert_eq!(batches, ends);
         }
     }
 }
