@@ -12,8 +12,7 @@ use crate::{disks, health, words};
 /// Returns those that were fenced.
 pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
     let (mut fenced, mut findings) = (Vec::new(), Vec::new());
-    for verdict in verdicts {
-        let Verdict::Dead { brokers, evidence } = verdict else { continue };
+    for Verdict { brokers, evidence } in verdicts {
         let earlier = fenced.len();
         for &(id, incarnation) in brokers {
             if draft.image().is_current(id, incarnation) && draft.image().is_live(id) {

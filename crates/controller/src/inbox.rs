@@ -90,9 +90,7 @@ impl Inbox {
         }
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),
-            Request::Resign(led)
-            | Request::RenewEpochs(led)
-            | Request::ReportLostLeaders { followed: led, .. } => led.len(),
+            Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
@@ -112,6 +110,7 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
+            | Request::ReportHealth(_)
             | Request::ReportFrames(_)
             | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,

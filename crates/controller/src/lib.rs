@@ -38,13 +38,14 @@ use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
+use shoal_base::{BrokerId, HealthReport, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
 use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_warrant};
 use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
+use crate::health::Health;
 use crate::history::History;
 use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
@@ -76,6 +77,7 @@ pub struct Controller {
     distrusted: Distrusted,
     unreadable: UnreadableReports,
     frames: Frames,
+    health: Health,
     resignations: Resignations,
     repair: Repair,
     floating: Floating,
@@ -97,6 +99,7 @@ impl Controller {
             distrusted: Distrusted::default(),
             unreadable: UnreadableReports::default(),
             frames: Frames::default(),
+            health: Health::new(now.at),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
             floating: Floating::default(),
@@ -120,6 +123,19 @@ impl Controller {
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
         self.repair.handle_usage(now.at, image, from, report);
+    }
+
+    pub fn handle_health(
+        &mut self,
+        now: Now,
+        image: &Image,
+        voters: &[BrokerId],
+        from: Sender,
+        report: &HealthReport,
+    ) {
+        if self.health.hear(now.at, image, voters, from, report) {
+            self.resignations.hear_lost(now.at, from.id, &report.peers.lost);
+        }
     }
 
     pub fn load_moves(&self) -> LoadMoves {
@@ -150,6 +166,7 @@ impl Controller {
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         let is_due = self.repair.is_due(now.at)
             || self.floating.is_due(now.at)
+            || self.health.deadline().is_some_and(|at| at <= now.at)
             || self.frames.deadline().is_some_and(|at| at <= now.at)
             || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
@@ -164,7 +181,7 @@ impl Controller {
         let verdicts = self.inbox.take_verdicts(now.at);
         let mut condemned = brokers::fence(&mut draft, &verdicts);
         let is_swamped = |draft: &Draft, id| self.repair.is_swamped(now.at, draft.image(), id);
-        condemned.extend(health::judge(&mut draft, &verdicts, is_swamped));
+        condemned.extend(self.health.review(&mut draft, is_swamped));
         if draft.len() > 0 {
             self.floating.settle(&mut draft);
             self.frames.record(&mut draft);
@@ -188,12 +205,6 @@ impl Controller {
                     proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
-                Request::ReportLostLeaders { followed, peers } => {
-                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers);
-                    for id in self.resignations.long_lost(now.at, from.id, &followed) {
-                        self.repair.handle_cut_off(now.at, id, from.id);
-                    }
-                }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
@@ -216,6 +227,7 @@ impl Controller {
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)
+                | Request::ReportHealth(_)
                 | Request::Register { .. }
                 | Request::Claim(_)
                 | Request::ReleaseIps(_)
@@ -226,6 +238,9 @@ impl Controller {
                 | Request::DiskFull
                 | Request::HandOver => {}
             }
+        }
+        for (id, follower) in self.health.review_leaders(&mut draft, &mut self.resignations) {
+            self.repair.handle_cut_off(now.at, id, follower);
         }
         self.reports.hold_elections(&mut draft, &self.resignations);
         names::hear(&mut draft, &deletions);
@@ -296,6 +311,7 @@ impl Controller {
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
             self.inbox.deadline(),
+            self.health.deadline(),
             self.creations.deadline(),
             self.repair.deadline(),
             self.floating.deadline(),

@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Lag, LeaderEpoch, Moment, PartitionId};
-use shoal_metadata::{Duty, Partition, Task};
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
+use shoal_metadata::{Motion, Partition, Task};
 
 use crate::draft::Draft;
 use crate::health;
@@ -63,10 +63,12 @@ impl Spell {
 pub struct Resignations {
     /// By the leader that is to give way.
     spells: FxHashMap<BrokerId, Spell>,
-    /// By the follower that says that it has lost the leader of that epoch.
-    lost_leaders: FxHashMap<BrokerId, FxHashMap<(PartitionId, LeaderEpoch), Spell>>,
-    /// The peers that each of those followers last said it had lost.
-    lost_peers: FxHashMap<BrokerId, Vec<BrokerId>>,
+    /// When the first broker last reported that it has no link to the second.
+    lost_links: FxHashMap<(BrokerId, BrokerId), Moment>,
+    /// The second brokers of those reports that are yet to be acted on.
+    newly_lost: FxHashSet<BrokerId>,
+    /// Since when a follower has been saying so of the leader of that epoch.
+    lost_leaders: FxHashMap<(BrokerId, PartitionId, LeaderEpoch), Spell>,
     given_up: FxHashMap<(PartitionId, BrokerId), Moment>,
 }
 
@@ -75,44 +77,40 @@ impl Resignations {
         self.replace(draft, leader, led, Word::Leaders);
     }
 
-    pub fn hear_follower(
-        &mut self,
-        draft: &mut Draft,
-        follower: BrokerId,
-        lost: &[(PartitionId, LeaderEpoch)],
-        peers: Vec<BrokerId>,
-    ) {
-        let now = draft.now();
-        self.lost_peers.insert(follower, peers);
-        let words = self.lost_leaders.entry(follower).or_default();
-        words.retain(|_, spell| now - spell.last < REPORT_STANDS_FOR);
-        for &led in lost {
-            words.entry(led).or_insert(Spell::new(now)).repeat(now);
+    pub fn hear_lost(&mut self, now: Moment, broker: BrokerId, peers: &[BrokerId]) {
+        self.lost_links.extend(peers.iter().map(|&peer| ((broker, peer), now)));
+        self.newly_lost.extend(peers);
+    }
+
+    /// Returns the copies that have failed to reach their leader for longer than a move waits.
+    pub fn replace_lost_leaders(&mut self, draft: &mut Draft) -> Vec<(PartitionId, BrokerId)> {
+        let (now, newly_lost) = (draft.now(), std::mem::take(&mut self.newly_lost));
+        self.lost_links.retain(|_, at| now - *at < REPORT_STANDS_FOR);
+        self.lost_leaders.retain(|_, spell| now - spell.last < REPORT_STANDS_FOR);
+        if newly_lost.is_empty() {
+            return Vec::new();
         }
-        let mut deserted = BTreeMap::<_, Vec<_>>::new();
-        for &(id, epoch) in lost {
-            if let Some(partition) = draft.image().partition(id).filter(|it| it.epoch == epoch)
-                && let Some(leader) = partition.leader
-                && self.is_deserted(draft, id, partition)
+        let (mut deserted, mut long_lost) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (id, partition) in draft.image().partitions() {
+            let Some(leader) = partition.leader.filter(|leader| newly_lost.contains(leader)) else {
+                continue;
+            };
+            for replica in
+                partition.replicas.iter().filter(|it| it.is_in_sync() || it.motion == Motion::Arriving)
             {
-                deserted.entry(leader).or_default().push((id, epoch));
+                let Some(&at) = self.lost_links.get(&(replica.broker, leader)) else { continue };
+                let spell =
+                    self.lost_leaders.entry((replica.broker, id, partition.epoch)).or_insert(Spell::new(at));
+                long_lost.extend((spell.repeat(at) >= MOVE_WAITS).then_some((id, replica.broker)));
+            }
+            if self.is_deserted(draft, id, partition) {
+                deserted.entry(leader).or_default().push((id, partition.epoch));
             }
         }
         for (leader, led) in deserted {
             self.replace(draft, leader, &led, Word::Followers);
         }
-    }
-
-    /// Those of the partitions whose leader the follower has failed to reach for longer than a move waits.
-    pub fn long_lost(
-        &self,
-        now: Moment,
-        follower: BrokerId,
-        lost: &[(PartitionId, LeaderEpoch)],
-    ) -> impl Iterator<Item = PartitionId> {
-        lost.iter()
-            .filter(move |&&led| self.lost_for(now, follower, led) >= Some(MOVE_WAITS))
-            .map(|&(id, _)| id)
+        long_lost
     }
 
     /// Whether the broker has just had to give the partition up.
@@ -122,7 +120,7 @@ impl Resignations {
 
     /// For how long the follower has been saying that it has lost this leader.
     fn lost_for(&self, now: Moment, follower: BrokerId, led: (PartitionId, LeaderEpoch)) -> Option<Duration> {
-        let spell = self.lost_leaders.get(&follower)?.get(&led)?;
+        let spell = self.lost_leaders.get(&(follower, led.0, led.1))?;
         (now - spell.last < REPORT_STANDS_FOR).then(|| spell.last - spell.first)
     }
 
@@ -130,7 +128,7 @@ impl Resignations {
     fn is_go_between(&self, now: Moment, broker: BrokerId, id: PartitionId, partition: &Partition) -> bool {
         let mut cut_off =
             partition.in_sync().filter(|&it| self.lost_for(now, it, (id, partition.epoch)).is_some());
-        cut_off.all(|it| it != broker && !self.lost_peers[&it].contains(&broker))
+        cut_off.all(|it| it != broker && !self.lost_links.contains_key(&(it, broker)))
     }
 
     /// Whether the leader is lost to every follower that could confirm a write. One is enough if the leader fails to
@@ -173,10 +171,7 @@ impl Resignations {
                 continue;
             }
             let insisted_for = self.spells.entry(leader).or_insert(Spell::new(now)).repeat(now);
-            // Its peers have already agreed that the fault is its own, and its word may get through only now and then.
-            let is_admission = word == Word::Leaders
-                && draft.image().duty(leader).and_then(Duty::lag).is_some_and(Lag::is_alone);
-            if insisted_for < SECOND_THOUGHTS && !is_admission {
+            if insisted_for < SECOND_THOUGHTS {
                 continue;
             }
             let may_succeed = |broker| {

@@ -69,7 +69,7 @@ impl Testimony {
 pub struct Jury<'a> {
     pub reports: Vec<(&'a str, &'a Report)>,
     /// The voters that are witnesses against themselves, where there may be no other second. No witness watches itself,
-    /// but a report from a later process is word against its last run, and so is its own word of a stall.
+    /// but a report from a later process is word against its last run.
     pub admitted: Vec<Ordinal>,
     pub majority: usize,
 }

@@ -8,9 +8,6 @@
 //! | unanswered      | refused                    | the process is gone         | no wait       |
 //! | unanswered      | ignored by a whole rack    | power, or a switch          | 200 ms        |
 //! | unanswered      | accepted, or ignored by one| a stall, until it is not    | 3 s           |
-//! | "work is late"  |                            | likewise                    | 3 to 5 s      |
-//!
-//! A broker that says that its work is late is demoted, and fenced only if its data thread answers nobody.
 //!
 //! Every broker runs SWIM (`gossip`) and passes its suspicions to the voters (`hints`). Each voter is a
 //! `witness`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it
@@ -18,13 +15,12 @@
 //! the evidence in hand. Only a promise of time depends on any of this: a wrong verdict moves leaders,
 //! and loses nothing.
 //!
-//! A broker that is merely slower than the rest is judged on the `complaints` of its peers.
+//! A broker that answers, but is ill, is for the controller to judge. This crate only carries its reports of health.
 //!
 //! The same datagrams let every broker compare its wall clock with the voters' (`clocks`). Where a firewall drops
 //! them, they go by TCP (`fallback`).
 
 mod clocks;
-mod complaints;
 mod fallback;
 mod gossip;
 mod hints;
@@ -40,7 +36,7 @@ mod witness;
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Sender, Verdict};
+use shoal_base::{BrokerId, HealthReport, Sender, Verdict};
 
 pub use clocks::Comparison;
 pub use membership::Membership;
@@ -79,6 +75,8 @@ pub enum Output {
     Lost(BrokerId),
     /// This peer has applied more of the metadata log than we have.
     NewerIndex { index: u64, at: Sender },
+    /// For the controller, if this broker is that.
+    Health(Sender, Box<HealthReport>),
     /// Only at the controller.
     Verdict(Verdict),
 }

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Complaint, Moment, Now, Sender, Stall, Verdict, Work, earliest};
+use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, earliest, encode};
 use shoal_metadata::{Duty, Image};
 
 use crate::clocks::{Clocks, Comparison};
-use crate::complaints::Complaints;
 use crate::fallback::Fallback;
 use crate::gossip::Gossip;
 use crate::hints::Hints;
-use crate::message::{Body, COMPLAINTS_PER_MESSAGE, IDS_PER_MESSAGE, Outbox};
+use crate::message::{Body, IDS_PER_MESSAGE, Outbox, PAYLOAD_BYTES};
 use crate::timing::ms;
 use crate::witness::Witness;
 use crate::{Knock, Message, Output, Presence, Way};
@@ -36,8 +35,6 @@ pub struct Membership {
     /// From our registration on, which gives us a name to gossip under.
     gossip: Option<Gossip>,
     witness: Option<Witness>,
-    /// Empty unless we are a voter.
-    complaints: Complaints,
     controller: Option<BrokerId>,
     hints: Hints,
     clocks: Clocks,
@@ -45,6 +42,7 @@ pub struct Membership {
     /// What the next poll sends, and whom it reports lost.
     replies: Vec<(Way, SocketAddr, Body)>,
     lost: Vec<BrokerId>,
+    reports: Vec<(Sender, Box<HealthReport>)>,
     /// The peer that is furthest ahead of us, and the last index that we reported as such.
     ahead: Option<(u64, Sender)>,
     reported_ahead: (u64, Moment),
@@ -62,13 +60,13 @@ impl Membership {
             is_reverted: false,
             gossip: None,
             witness: None,
-            complaints: Complaints::default(),
             controller: None,
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
             fallback: Fallback::default(),
             replies: Vec::new(),
             lost: Vec::new(),
+            reports: Vec::new(),
             ahead: None,
             reported_ahead: (0, now.at),
         }
@@ -87,9 +85,8 @@ impl Membership {
         if voters.contains(&self.me.id) {
             let witness = self.witness.get_or_insert_with(|| Witness::new(self.me, self.seed, now.at));
             witness.handle_roster(now.at, image, voters, controller);
-            self.complaints.handle_image(now.at, image);
         } else {
-            (self.witness, self.complaints) = Default::default();
+            self.witness = None;
         }
         self.controller = controller;
         if image.shares_brokers_with(&before) {
@@ -154,10 +151,7 @@ impl Membership {
             (Body::Hint(ids), Some(witness)) => {
                 ids.into_iter().for_each(|id| witness.handle_hint(now.at, id))
             }
-            (Body::Complaints(complaints), Some(_)) => {
-                self.complaints.hear(now.at, &self.image, from, &complaints)
-            }
-            (Body::KeptBusy(time), Some(_)) => self.complaints.hear_plea(now.at, &self.image, from, time),
+            (Body::Health(report), Some(_)) => self.reports.push((from, report)),
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
@@ -205,41 +199,23 @@ impl Membership {
         }
     }
 
-    /// Our data thread finds these peers slower than its others.
-    pub fn complain(&mut self, now: Now, mut complaints: Vec<Complaint>) {
-        complaints.truncate(COMPLAINTS_PER_MESSAGE);
-        if self.voters.contains(&self.me.id) {
-            self.complaints.hear(now.at, &self.image, self.me, &complaints);
+    /// Sends the report as a datagram to the controller, or to all who may be that.
+    pub fn send_health(&mut self, mut report: Box<HealthReport>) {
+        if encode(&report).len() > PAYLOAD_BYTES {
+            report.peers = PeerHealth::default();
         }
-        self.tell_other_voters(&Body::Complaints(complaints));
+        let may_control = |&&id: &&BrokerId| id != self.me.id && self.controller.is_none_or(|it| it == id);
+        for voter in self.voters.iter().filter(may_control).filter_map(|&id| self.image.broker(id)) {
+            self.replies.push((Way::Udp, voter.registration.peer_address, Body::Health(report.clone())));
+        }
     }
 
-    /// Clients have kept this broker's data thread for so much of a second, so waits of that order are no sign of illness.
-    pub fn plead_busy(&mut self, now: Now, time: Duration) {
-        self.complaints.hear_plea(now.at, &self.image, self.me, time);
-        self.tell_other_voters(&Body::KeptBusy(time));
-    }
-
-    fn tell_other_voters(&mut self, body: &Body) {
-        let others =
-            self.voters.iter().filter(|&&id| id != self.me.id).filter_map(|&id| self.image.broker(id));
-        let room = MOST_REPLIES.saturating_sub(self.replies.len());
-        self.replies
-            .extend(others.take(room).map(|voter| (Way::Udp, voter.registration.peer_address, body.clone())));
-    }
-
-    /// The worst of this broker's own stalls. While there is one, call this a few times a second.
-    pub fn set_stall(&mut self, now: Now, stall: Option<Stall>) {
+    /// The worst of this broker's own stalls. It tells the witnesses whether we are fit to be elected, or to return.
+    pub fn set_stall(&mut self, stall: Option<Stall>) {
         self.stall = stall;
-        // The witnesses already watch a demoted broker, and have found its stall to be its own.
-        let is_news = stall.is_some() && !matches!(self.image.duty(self.me.id), Some(Duty::Demoted(_)));
         if let Some(witness) = &mut self.witness {
-            // A lost address is no sign of an overload that others may share.
-            let may_be_common = is_news && stall.is_some_and(|stall| stall.work != Work::Address);
-            (witness.is_stalled, witness.own_stall) = (may_be_common, stall);
-        }
-        if is_news {
-            self.handle_hint(now, self.me.id);
+            witness.is_stalled =
+                stall.is_some() && !matches!(self.image.duty(self.me.id), Some(Duty::Demoted(_)));
         }
     }
 
@@ -301,6 +277,7 @@ impl Membership {
         let outbox = &mut Outbox { index: self.image.index, outputs };
         self.replies.drain(..).for_each(|(way, to, body)| outbox.send_by(way, to, body));
         self.lost.drain(..).for_each(|id| outbox.push(Output::Lost(id)));
+        self.reports.drain(..).for_each(|(from, report)| outbox.push(Output::Health(from, report)));
         if let Some((index, at)) = self.ahead.take().filter(|&(index, _)| index > self.image.index) {
             let (reported, when) = self.reported_ahead;
             if index > reported || now.at - when >= NEWER_INDEX_REPEAT {
@@ -320,24 +297,13 @@ impl Membership {
         if let Some(witness) = &mut self.witness {
             witness.poll(now.at, outbox);
         }
-        let verdicts = self.complaints.poll(now.at, &self.image);
-        if self.controller == Some(self.me.id) {
-            let ripe = verdicts.into_iter().filter(|verdict| !self.is_premature(now.at, verdict));
-            ripe.for_each(|verdict| outbox.push(Output::Verdict(verdict)));
-        }
         self.clocks.poll(now.at, outbox);
         self.fallback.copy(now.at, outputs, first);
-    }
-
-    /// Complaints of a broker also end when it falls silent or hangs. That is no cure, and its fence must not have to
-    /// wait while one is committed.
-    fn is_premature(&self, now: Moment, verdict: &Verdict) -> bool {
-        matches!(verdict, Verdict::Prompt(who) if self.witness.as_ref().is_some_and(|it| it.all_doubt(now, who.id)))
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         let gossip = self.gossip.as_ref().and_then(Gossip::deadline);
         let witness = self.witness.as_ref().map(Witness::deadline);
-        earliest([gossip, self.hints.deadline(), witness, self.complaints.deadline(), self.clocks.deadline()])
+        earliest([gossip, self.hints.deadline(), witness, self.clocks.deadline()])
     }
 }

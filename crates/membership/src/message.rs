@@ -1,10 +1,9 @@
 //! What brokers tell each other about life and death, one datagram at a time.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Complaint, Incarnation, Moment, Stall};
+use shoal_base::{BrokerId, HealthReport, Incarnation, Moment, Stall};
 
 use crate::{Output, Way};
 
@@ -12,8 +11,6 @@ use crate::{Output, Way};
 pub const PAYLOAD_BYTES: usize = 1100;
 /// An id encodes to five bytes at most.
 pub const IDS_PER_MESSAGE: usize = PAYLOAD_BYTES / 5;
-/// A complaint encodes to 64 bytes at most.
-pub const COMPLAINTS_PER_MESSAGE: usize = PAYLOAD_BYTES / 64;
 
 /// Names one run of one broker in a byte or three: see `Broker::ordinal`.
 pub type Ordinal = u32;
@@ -53,10 +50,7 @@ pub enum Body {
         echo: Reading,
         unix_ms: i64,
     },
-    /// To the voters: these peers answer later than my others.
-    Complaints(Vec<Complaint>),
-    /// To the voters: clients have kept my data thread for so much of a second.
-    KeptBusy(Duration),
+    Health(Box<HealthReport>),
     /// From a witness: your pongs reach me only by TCP, so use that for whatever you tell me.
     UdpIsBlocked,
 }
@@ -120,10 +114,6 @@ pub enum Grade {
     Dark,
     /// It has not answered for the long wait.
     Silent,
-    /// It has said for the long wait that it answers no client: its data thread is stuck, or its address is gone.
-    Hung,
-    /// It has said for the long wait that other work of its is late.
-    Stalled,
     /// Too early to say, but the others should start their clocks.
     Doubted,
 }

@@ -22,7 +22,7 @@ pub const LATE_WORD_LASTS: Duration = ms(4000);
 /// Fewer ignored knocks than this could be packet loss in front of a stalled process.
 pub const KNOCKS_TO_BE_SURE: u32 = 6;
 
-/// Work that has been late for this long is worth the witnesses' attention.
+/// A broker that has been silent for this long begins its probation anew.
 pub const STALL_OF_NOTE: Duration = ms(500);
 
 /// A restarted broker's registration does all that a fence would, so it gets time for one.

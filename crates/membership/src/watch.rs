@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use shoal_base::{Incarnation, Moment, Sender, Stall, Work, mark};
+use shoal_base::{Incarnation, Moment, Sender, Stall, Work};
 use shoal_metadata::{Broker, Duty};
 
 use crate::Knock;
@@ -16,10 +16,8 @@ use crate::witness::presence::Search;
 
 /// Silence that a few lost datagrams do not explain.
 const NOTABLE_SILENCE: Duration = ms(100);
-/// How often a broker is pinged that answers, but is stalled, demoted, fenced or doubted by others.
+/// How often a broker is pinged that answers, but is demoted, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
-/// Of the time between two pongs, this much counts towards a stall. It covers a wait for a core, and little of a pause.
-const LONGEST_SEEN_GAP: Duration = ms(750);
 /// One pong speaks for a broker that others doubt for this long. It is asked several times meanwhile.
 const VETO_LASTS: Duration = ms(2000);
 
@@ -46,8 +44,6 @@ pub struct Watch {
 struct Answer {
     at: Moment,
     stall: Option<Stall>,
-    /// Of the stall that it reports, the part that we saw go by: a pause of its whole process is not its disk's fault.
-    stuck_for: Duration,
     /// Since when a process other than the registered one has been answering.
     replaced: Option<Moment>,
     well_since: Moment,
@@ -161,8 +157,6 @@ impl Watch {
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
         let before = self.answer;
-        let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(LONGEST_SEEN_GAP));
-        let stuck_for = stall.map_or(Duration::ZERO, |stall| stall.lasted.min(seen.max(STALL_OF_NOTE)));
         let is_replaced = from != self.broker.incarnation;
         // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
         let is_ill = stall.is_some_and(|stall| self.duty != Duty::Fenced || stall.work == Work::DataThread);
@@ -170,7 +164,6 @@ impl Watch {
         self.answer = Some(Answer {
             at: now,
             stall,
-            stuck_for,
             replaced: is_replaced.then(|| before.and_then(|it| it.replaced).unwrap_or(now)),
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
         });
@@ -207,14 +200,6 @@ impl Watch {
             let round = gained.min(horizon - doubt.asked);
             doubt.outlasted += round;
             doubt.longest_round = doubt.longest_round.max(round);
-        }
-    }
-
-    /// Starts counting its stall afresh.
-    pub fn excuse_stall(&mut self) {
-        if let Some(answer) = &mut self.answer {
-            mark!("membership: a stalled witness excuses a serious stall", if answer.stall.is_some_and(Stall::is_serious));
-            answer.stuck_for = answer.stuck_for.min(STALL_OF_NOTE);
         }
     }
 
@@ -271,7 +256,7 @@ impl Watch {
     fn needs_follow_up(&self, now: Moment) -> bool {
         matches!(self.duty, Duty::Fenced | Duty::Demoted(_))
             || self.rumour_began(now).is_some()
-            || self.is_live() && (self.stuck_for() >= STALL_OF_NOTE || self.replaced_for(now).is_some())
+            || self.is_live() && self.replaced_for(now).is_some()
     }
 
     fn rumour_began(&self, now: Moment) -> Option<Moment> {
@@ -293,10 +278,6 @@ impl Watch {
 
     pub fn silence(&self, now: Moment) -> Duration {
         self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.since)
-    }
-
-    pub fn stuck_for(&self) -> Duration {
-        self.answer.map_or(Duration::ZERO, |answer| answer.stuck_for)
     }
 
     pub fn stall(&self) -> Option<Stall> {
@@ -327,18 +308,13 @@ impl Watch {
     pub fn grade(&self, now: Moment, round_trip: Duration) -> Option<Grade> {
         let silence = self.silence(now).saturating_sub(round_trip);
         let replaced_for = self.replaced_for(now);
-        // Once the broker is demoted, only a stall of a graver kind is left to judge.
-        let stall = self.stall().filter(|stall| stall.is_total() || self.duty.can_be_demoted_for(stall.work));
-        let long_stall = stall.filter(|stall| stall.is_serious() && self.stuck_for() >= LONG_WAIT);
         if self.is_refused() {
             Some(Grade::Gone)
         } else if replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
             Some(Grade::Replaced)
         } else if silence >= LONG_WAIT || self.doubt.as_ref().is_some_and(|it| it.is_outlasted(round_trip)) {
             Some(Grade::Silent)
-        } else if let Some(stall) = long_stall {
-            Some(if stall.is_total() { Grade::Hung } else { Grade::Stalled })
-        } else if silence >= NOTABLE_SILENCE || stall.is_some() || replaced_for.is_some() {
+        } else if silence >= NOTABLE_SILENCE || replaced_for.is_some() {
             Some(Grade::Doubted)
         } else {
             // A blind witness's clocks stand still, and its veto must not.

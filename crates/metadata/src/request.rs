@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version, Versions};
+use shoal_base::{
+    BrokerId, HealthReport, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version, Versions,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -65,12 +67,7 @@ pub enum Request {
     ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
-    /// The sender is in sync or arriving for these in these epochs, and has for seconds had no working link to their leaders.
-    /// `peers` are all to which it has none, and so would be no better as leaders.
-    ReportLostLeaders {
-        followed: Vec<(PartitionId, LeaderEpoch)>,
-        peers: Vec<BrokerId>,
-    },
+    ReportHealth(Box<HealthReport>),
     /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
     /// In these versions, moves wait for the sender, which has read its copies through since and found no damage.
@@ -100,6 +97,7 @@ impl Request {
     pub fn is_routine(&self, image: &Image) -> bool {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
+            Self::ReportHealth(report) => report.peers.lost.is_empty(),
             Self::ReportClock(_)
             | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }

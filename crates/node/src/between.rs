@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, Complaint, Date, Sender};
+use shoal_base::{BrokerId, Date, PeerHealth, Sender};
 use shoal_metadata::{
     Absence, Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
 };
@@ -51,7 +51,7 @@ pub enum FromData {
     /// Those who have just connected, and cannot wait for the next such list.
     NewClients(Vec<SocketAddr>),
     Usage(UsageReport),
-    Complain(Vec<Complaint>),
+    PeerHealth(PeerHealth),
     Checkup(Health, Box<Load>),
     /// A follower has shown that this machine was put back to a snapshot with its memory.
     Reverted,

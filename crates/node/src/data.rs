@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
-use shoal_base::{Frame, Moment, Now, earliest, mark};
+use shoal_base::{Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
 use shoal_replication::{self as replication, LinkId, Replicas};
@@ -151,9 +151,11 @@ impl DataPlane {
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
             DataInput::Control(ToData::Checkup(troubles)) => {
-                replicas.sound(now);
-                self.outputs
-                    .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
+                let lost = replicas.check_links(now);
+                if !lost.is_empty() {
+                    let peers = PeerHealth { lost, ..PeerHealth::default() };
+                    self.outputs.push(DataOutput::Control(FromData::PeerHealth(peers)));
+                }
                 let of_old_logs = replicas.review_leftovers(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {
@@ -206,7 +208,7 @@ impl DataPlane {
             replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
             replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
-            replication::Output::Complain(complaints) => DataOutput::Control(FromData::Complain(complaints)),
+            replication::Output::Health(peers) => DataOutput::Control(FromData::PeerHealth(peers)),
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),

@@ -12,7 +12,6 @@
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
 mod catch_up;
-mod comparison;
 mod context;
 mod damage;
 mod deleted_topics;
@@ -30,6 +29,7 @@ mod link;
 mod message;
 mod notice;
 mod patience;
+mod peer_health;
 mod replacing;
 mod replicas;
 mod review;
@@ -37,7 +37,6 @@ mod role;
 mod safekeeping;
 mod serve;
 mod skips;
-mod sounding;
 mod stride;
 mod usage;
 mod verification;

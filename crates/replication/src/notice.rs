@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Complaint, Frame, Offset, PartitionId, Sender};
+use shoal_base::{BrokerId, Frame, Offset, PartitionId, PeerHealth, Sender};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
@@ -61,7 +61,7 @@ pub enum Output {
     /// The link to this broker broke or went quiet.
     Suspect(BrokerId),
     /// For the voters: these peers answer later than our others.
-    Complain(Vec<Complaint>),
+    Health(PeerHealth),
     /// This machine was put back to a snapshot with its memory, and the run must end.
     Reverted,
     /// For another broker's replicas.

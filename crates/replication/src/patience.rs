@@ -25,8 +25,6 @@ pub const GIVE_UP: Duration = Duration::from_millis(2_800);
 /// Before a leader that reaches no follower resigns, or a quiet link is redialled. By then the
 /// controller would have fenced the other side if the fault were theirs.
 pub const UNREACHABLE: Duration = Duration::from_secs(4);
-/// Before a leader resigns because its own disk holds up writes that its followers have synced.
-pub const OWN_DISK_HANGS: Duration = Duration::from_secs(8);
 /// Before a follower that is out of reach is dropped although the topic's minimum needs it. A leader that reaches it
 /// would have been given the partition by then.
 pub const LOST_FOR_GOOD: Duration = Duration::from_secs(16);

@@ -9,7 +9,6 @@ use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::Throttle;
-use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
@@ -20,6 +19,7 @@ use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
+use crate::peer_health::Comparison;
 use crate::replacing::Wants;
 use crate::role::Role;
 use crate::stride::{Step, Stride};
@@ -48,11 +48,10 @@ pub struct Replicas {
     pub(crate) peers_just_fell_silent: bool,
     pub(crate) pinged_at: Moment,
     pub(crate) unparked_at: Moment,
-    pub(crate) sounded_at: Moment,
     pub(crate) usage_reporter: UsageReporter,
     pub(crate) frames_reported: Asked,
-    review_at: Option<Moment>,
-    comparison: Comparison,
+    pub(crate) review_at: Option<Moment>,
+    pub(crate) comparison: Comparison,
     stride: Stride,
     /// Since the last poll.
     sync_ended: bool,
@@ -106,7 +105,6 @@ impl Replicas {
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
             unparked_at: Moment::START,
-            sounded_at: Moment::START,
             usage_reporter: UsageReporter::default(),
             frames_reported: Asked::default(),
             review_at: None,
@@ -198,7 +196,7 @@ impl Replicas {
         }
         self.feed_laggards();
         self.stop_leading_if_reverted();
-        self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
+        self.comparison.poll(now.at, &self.cx.image, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
         mark!("replication: a turn only syncs", if step == Step::Sync);
         mark!("replication: a turn only sends", if step == Step::Send);

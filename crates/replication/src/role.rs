@@ -141,6 +141,10 @@ impl Replicas {
         if !touched.is_empty() {
             self.find_partners(&image);
         }
+        // Writes are waiting until such a follower has been dropped.
+        if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
+            self.review_at = Some(now.at);
+        }
         self.retry_early_follows();
         self.accept_echo();
         self.note_deletions();

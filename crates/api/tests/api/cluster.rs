@@ -246,7 +246,7 @@ impl Cluster {
             replication::Output::Ask(_)
             | replication::Output::Suspect(_)
             | replication::Output::Inquiry(..)
-            | replication::Output::Complain(_) => {}
+            | replication::Output::Health(_) => {}
             replication::Output::Reverted => panic!("no machine is put back here"),
         }
     }

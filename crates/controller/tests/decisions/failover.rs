@@ -73,7 +73,7 @@ fn a_verdict_that_is_stale_or_about_an_earlier_run_is_dropped() {
     world.now.at = world.now.at + Duration::from_secs(1);
     world.controller.handle_verdict(
         world.now,
-        Verdict::Dead { brokers: vec![(BrokerId(1), Incarnation(999))], evidence: String::new() },
+        Verdict { brokers: vec![(BrokerId(1), Incarnation(999))], evidence: String::new() },
     );
     world.commit();
     assert_eq!(world.show(), "1* 2 3");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Lag, Sender, Verdict};
+use shoal_base::{BrokerId, HealthReport, Lag, LatePeer, Lateness, PeerHealth};
 use shoal_metadata::{BrokerHealth, Duty, Fitness};
 
 use crate::traffic::Traffic;
@@ -11,14 +11,31 @@ use crate::world::{P, World};
 const LAG: Lag = Lag { took: Duration::from_millis(100), others_took: Duration::from_millis(2) };
 
 impl World {
-    fn find(&mut self, broker: i32, verdict: impl Fn(Sender) -> Verdict) {
-        self.controller.handle_verdict(self.now, verdict(self.sender(broker)));
-        self.commit();
+    /// Two of its peers report it four times a second, for so long.
+    fn find(&mut self, broker: i32, lateness: Lateness, millis: u64) {
+        let who = self.sender(broker);
+        let late = vec![LatePeer { id: who.id, incarnation: who.incarnation, lateness, lag: LAG }];
+        let report = HealthReport {
+            peers: PeerHealth { timed: 6, late, ..PeerHealth::default() },
+            ..HealthReport::default()
+        };
+        for round in 0..=millis / 250 {
+            if round > 0 {
+                self.queue_catch_ups();
+                self.wait(250);
+            }
+            [2, 4].into_iter().for_each(|step| self.report_health((broker + step) % 9, &report));
+        }
     }
 
     fn find_slow(&mut self, broker: i32) {
-        self.find(broker, |who| Verdict::Lagging(who, LAG));
-        self.find(broker, |who| Verdict::Slow(who, LAG));
+        self.find(broker, Lateness::Slow, 2500);
+    }
+
+    fn await_probation(&mut self, broker: i32) {
+        while self.health(broker).duty != Duty::Serving {
+            self.wait(10);
+        }
     }
 
     fn health(&self, broker: i32) -> &BrokerHealth {
@@ -65,7 +82,7 @@ fn a_broker_that_was_well_only_once_relieved_is_tried_once_and_then_left_out_for
     let mut world = nine();
     for kept_out in [40, 2560] {
         world.find_slow(4);
-        world.find(4, Verdict::Prompt);
+        world.await_probation(4);
         world.run_with_elections(kept_out);
         assert_eq!(world.leads(4), 0);
         world.run_with_elections(20);
@@ -82,7 +99,7 @@ fn a_broker_that_was_well_only_once_relieved_is_tried_once_and_then_left_out_for
 fn one_that_is_held_down_is_not_demoted_again() {
     let mut world = nine();
     world.find_slow(4);
-    world.find(4, Verdict::Prompt);
+    world.await_probation(4);
     world.run(10);
     world.find_slow(4);
     assert_eq!(world.health(4).duty, Duty::Lagging(LAG));
@@ -92,8 +109,8 @@ fn one_that_is_held_down_is_not_demoted_again() {
 fn one_that_was_emptied_is_not_soon_filled_again() {
     let mut world = nine();
     world.find_slow(4);
-    world.run(320);
-    world.find(4, Verdict::Prompt);
+    world.find(4, Lateness::Slow, 320_000);
+    world.await_probation(4);
     world.run(600);
     assert_eq!(world.holds(4), 0);
     world.run(100);
@@ -103,7 +120,7 @@ fn one_that_was_emptied_is_not_soon_filled_again() {
 #[test]
 fn a_new_topic_gives_a_lagging_broker_nothing_that_another_can_take() {
     let mut world = nine();
-    world.find(4, |who| Verdict::Lagging(who, LAG));
+    world.find(4, Lateness::Overdue, 0);
     world.create(1, 27);
     assert_eq!((world.leads(4), world.holds(4)), (3, 9));
 }
@@ -111,10 +128,10 @@ fn a_new_topic_gives_a_lagging_broker_nothing_that_another_can_take() {
 #[test]
 fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
     let mut world = nine();
-    let lags = (0..100).take_while(|_| {
-        world.find(4, |who| Verdict::Lagging(who, LAG));
-        let lagged = world.health(4).duty != Duty::Serving;
-        world.find(4, Verdict::Prompt);
+    let lags = (0..100).take_while(|turn| {
+        world.find(turn % 9, Lateness::Overdue, 0);
+        let lagged = world.health(turn % 9).duty != Duty::Serving;
+        world.await_probation(turn % 9);
         lagged
     });
     assert_eq!(lags.count(), 24);
@@ -128,6 +145,21 @@ fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
     world.run_with_elections(40);
     world.find_slow(4);
     assert_eq!(world.leads(4), 0);
+}
+
+#[test]
+fn pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget() {
+    let mut world = nine();
+    world.run(20);
+    let early_lags = (0..100).take_while(|turn| {
+        world.find(turn % 9, Lateness::Paused, 0);
+        let lagged = world.health(turn % 9).duty != Duty::Serving;
+        world.find(turn % 9, Lateness::Overdue, 0);
+        assert_eq!(world.health(turn % 9).duty, Duty::Lagging(LAG));
+        world.await_probation(turn % 9);
+        lagged
+    });
+    assert_eq!(early_lags.count(), 9);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::mem;
 
 use proptest::prelude::*;
 use rand::RngExt;
-use shoal_base::{BrokerId, PartitionId, Stall, TopicId, Verdict, Work};
+use shoal_base::{BrokerId, HealthReport, PartitionId, Stall, TopicId, Work};
 use shoal_controller::Controller;
 use shoal_metadata::{Admin, NewPartitions, Partition};
 
@@ -216,9 +216,12 @@ fn neither_a_new_controller_nor_a_quiet_night_nor_a_restart_undoes_it() {
 #[test]
 fn a_broker_that_is_demoted_or_late_is_given_nothing() {
     let (mut world, mut traffic) = nine_skewed();
-    let stall = Stall::of_job(Work::Journal, std::time::Duration::from_secs(5)).unwrap();
-    world.controller.handle_verdict(world.now, Verdict::Stalled(world.sender(5), stall));
-    world.commit();
+    let stall = Stall::of_job(Work::Journal, std::time::Duration::from_secs(5));
+    for _ in 0..6 {
+        world.wait(500);
+        world.report_health(5, &HealthReport { stall, ..HealthReport::default() });
+    }
+    assert!(world.image.duty(BrokerId(5)).unwrap().is_demoted());
     traffic.stalled.insert(BrokerId(6));
     let theirs = |world: &World| {
         let roles = |(id, partition): (PartitionId, &Partition)| {

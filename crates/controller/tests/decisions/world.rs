@@ -5,7 +5,8 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use shoal_base::{
-    BrokerId, DiskId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict, Versions,
+    BrokerId, DiskId, HealthReport, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict,
+    Versions,
 };
 use shoal_controller::Controller;
 use shoal_metadata::{
@@ -271,12 +272,16 @@ impl World {
         self.commit();
     }
 
+    /// Brokers 0 to 2 pass for the voters.
+    pub fn report_health(&mut self, from: i32, report: &HealthReport) {
+        self.controller.handle_health(self.now, &self.image, &ids(0..3), self.sender(from), report);
+        self.commit();
+    }
+
     pub fn queue_verdict(&mut self, brokers: impl IntoIterator<Item = i32>) {
         let brokers = brokers.into_iter().map(|id| (BrokerId(id), self.sender(id).incarnation)).collect();
-        self.controller.handle_verdict(
-            self.now,
-            Verdict::Dead { brokers, evidence: "silent to 3 witnesses".to_owned() },
-        );
+        self.controller
+            .handle_verdict(self.now, Verdict { brokers, evidence: "silent to 3 witnesses".to_owned() });
     }
 
     pub fn fence(&mut self, brokers: impl IntoIterator<Item = i32>) {

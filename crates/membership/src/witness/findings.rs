@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Stall, Verdict, Work, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, Verdict, mark};
 
 use super::{Witness, rack_of};
 use crate::Output;
@@ -17,7 +17,6 @@ use crate::watch::Watch;
 // office by the time that the rack's wait ends.
 const VOTER_DARK: Duration = ms(100);
 const VOTER_STALLED: Duration = ms(1000);
-const NO_ADDRESS: &str = "its floating address has been gone for 3 s";
 const NOT_REGISTERED: &str = "restarted, and has not registered";
 const LOST_REPEAT: Duration = ms(500);
 /// A controller that still sends heartbeats wins a voter back with each, and is unseated only if a majority is
@@ -36,7 +35,6 @@ pub struct Announced {
     lost: BTreeMap<BrokerId, Moment>,
     dead: Vec<(BrokerId, Incarnation)>,
     verdict: Option<Moment>,
-    stalled: Option<Moment>,
     /// A live broker that our own jury has found dead ever since then.
     unfenced: Option<(Ordinal, Moment)>,
 }
@@ -86,18 +84,10 @@ impl Witness {
         !self.report.racks.is_empty()
     }
 
-    /// Whether we and all other witnesses that have lately spoken find the broker silent or stalled.
-    pub fn all_doubt(&self, now: Moment, id: BrokerId) -> bool {
-        self.watches.get(&id).is_some_and(|watch| {
-            self.report.grade(watch.ordinal).is_some_and(|grade| grade != Grade::Well)
-                && self.testimony.unopposed_against(now, id, watch.ordinal).is_some()
-        })
-    }
-
     /// A controller that is short of CPU may send its heartbeats, and yet find every report stale when it reads it.
     /// Voters that are as short have no jury either, so only those that could do better hold this against it.
     fn is_fence_overdue(&mut self, now: Moment) -> bool {
-        let accused = self.report.brokers.iter().filter(|(_, it)| it.condemns() && *it != Grade::Stalled);
+        let accused = self.report.brokers.iter().filter(|(_, it)| it.condemns());
         let mut jury = None;
         let is_dead =
             |&ordinal: &Ordinal| jury.get_or_insert_with(|| self.jury(now)).condemns_broker(ordinal);
@@ -113,16 +103,15 @@ impl Witness {
             self.watches.get(&id).is_some_and(|watch| {
                 let wait = dark + self.round_trip(id);
                 let (ignored_for, knocks) = watch.ignored_knocks(now);
-                let hinders = watch.stall().is_some_and(|stall| stall.work.hinders_a_controller());
-                // No witness watches itself, so a controller can be demoted only by its successor.
-                let is_useless = self.report.grade(watch.ordinal) == Some(Grade::Stalled);
+                let is_hindered = watch
+                    .stall()
+                    .is_some_and(|stall| stall.work.hinders_a_controller() && stall.lasted >= VOTER_STALLED);
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
                 watch.is_refused()
-                    || is_useless
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
                     || watch.silence(now) >= stalled
-                    || hinders && watch.stuck_for() >= VOTER_STALLED
+                    || is_hindered && !self.is_stalled
             })
         };
         // The controller comes last, and its loss lowers the bar: the election must not wait for its rack-mates.
@@ -162,28 +151,7 @@ impl Witness {
         let is_news = dead.iter().any(|broker| announced.dead.binary_search(broker).is_err());
         if is_news || is_due(announced.verdict, VERDICT_REPEAT, now) {
             (announced.dead, announced.verdict) = (dead.clone(), Some(now));
-            outbox.push(Output::Verdict(Verdict::Dead { brokers: dead, evidence }));
-        }
-    }
-
-    pub(super) fn announce_stalled(&mut self, now: Moment, outbox: &mut Outbox) {
-        let watched =
-            self.watches.values().filter(|it| self.report.grade(it.ordinal) == Some(Grade::Stalled));
-        let watched = watched.filter_map(|it| Some((it.ordinal, it.broker, it.stall()?)));
-        let mut accused =
-            watched.chain(self.own_admission().map(|(ordinal, stall)| (ordinal, self.me, stall))).peekable();
-        let may_announce =
-            self.controller == Some(self.me.id) && is_due(self.announced.stalled, VERDICT_REPEAT, now);
-        if !may_announce || accused.peek().is_none() {
-            return;
-        }
-        let jury = self.jury(now);
-        let condemned =
-            accused.filter(|&(ordinal, broker, _)| self.conviction(now, &jury, broker.id, ordinal).is_some());
-        let verdicts = condemned.map(|(_, broker, stall)| Verdict::Stalled(broker, stall));
-        for verdict in verdicts.collect::<Vec<_>>() {
-            self.announced.stalled = Some(now);
-            outbox.push(Output::Verdict(verdict));
+            outbox.push(Output::Verdict(Verdict { brokers: dead, evidence }));
         }
     }
 
@@ -203,60 +171,24 @@ impl Witness {
         let disowned = self.testimony.fresh(now).filter_map(|(witness, run, _)| {
             self.watches.get(&witness).filter(|it| it.broker.incarnation != run).map(|it| it.ordinal)
         });
-        Jury {
-            reports,
-            admitted: disowned.chain(self.stalled_voters_of_a_bare_majority()).collect(),
-            majority: self.majority(),
-        }
+        Jury { reports, admitted: disowned.collect(), majority: self.majority() }
     }
 
-    /// The other live voters are then too few for a verdict on one of them, or to elect another controller.
-    fn is_bare_majority(&self) -> bool {
-        let live = self.voters.iter().filter(|&&id| self.image.is_live(id)).count();
-        live == self.majority() && live < self.voters.len()
-    }
-
-    /// The voters whose own word of a stall must count as that of a witness.
-    fn stalled_voters_of_a_bare_majority(&self) -> impl Iterator<Item = Ordinal> {
-        let is_bare = self.is_bare_majority();
-        let others = self.voters.iter().filter(move |_| is_bare).filter_map(|id| self.watches.get(id));
-        let is_stalled = |&it: &Ordinal| matches!(self.report.grade(it), Some(Grade::Stalled | Grade::Hung));
-        others.map(|it| it.ordinal).filter(is_stalled).chain(self.own_admission().map(|(ordinal, _)| ordinal))
-    }
-
-    fn own_admission(&self) -> Option<(Ordinal, Stall)> {
-        let stall =
-            self.own_stall.filter(|it| it.is_serious() && !it.is_total() && self.is_bare_majority())?;
-        let me = self.image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation)?;
-        me.health.duty.can_be_demoted_for(stall.work).then_some((me.ordinal, stall))
-    }
-
-    /// The runs that are of no use by their own broker's word, which needs no jury. The controller's may be among them,
-    /// although no witness watches itself.
-    fn admissions(&self, now: Moment) -> Vec<((BrokerId, Incarnation), &'static str)> {
-        let watched =
-            self.watches.values().filter(|watch| watch.is_live() && lacks_its_address(watch.stall()));
-        let mut found = Vec::from_iter(watched.map(|it| ((it.broker.id, it.broker.incarnation), NO_ADDRESS)));
-        if let Some(run) = self.image.broker(self.me.id).filter(|it| it.is_live()).map(|it| it.incarnation())
-        {
-            if run != self.me.incarnation && now - self.controller_since >= TIME_TO_REGISTER {
-                found.push(((self.me.id, run), NOT_REGISTERED));
-            } else if lacks_its_address(self.own_stall) {
-                found.push(((self.me.id, run), NO_ADDRESS));
-            }
-        }
-        found
+    /// Our own broker's last run, if this one cannot register. No witness watches itself.
+    fn own_last_run(&self, now: Moment) -> Option<(BrokerId, Incarnation)> {
+        let run = self.image.broker(self.me.id).filter(|it| it.is_live())?.incarnation();
+        (run != self.me.incarnation && now - self.controller_since >= TIME_TO_REGISTER)
+            .then_some((self.me.id, run))
     }
 
     fn verdict(&self, now: Moment) -> Option<(Vec<(BrokerId, Incarnation)>, String)> {
-        let (mut dead, mut reasons): (Vec<_>, Vec<_>) = self.admissions(now).into_iter().unzip();
+        let mut dead = Vec::from_iter(self.own_last_run(now));
         if dead.is_empty() && self.report.brokers.is_empty() && self.report.racks.is_empty() {
             return None;
         }
         let jury = self.jury(now);
 
-        reasons.dedup();
-        let mut evidence = Vec::from_iter(reasons.into_iter().map(|reason| (reason.to_owned(), 1)));
+        let mut evidence = Vec::from_iter(dead.iter().map(|_| (NOT_REGISTERED.to_owned(), 1)));
         // Two dark racks are more likely our own trouble than theirs.
         let mut dark = self.report.racks.iter().filter(|&&(_, grade)| grade == RackGrade::Dark);
         if let (Some(&(member, _)), None) = (dark.next(), dark.next()) {
@@ -278,9 +210,7 @@ impl Witness {
                 Some(Grade::Replaced) => NOT_REGISTERED,
                 Some(Grade::Dark) => "its machine has fallen silent, even to TCP",
                 Some(Grade::Silent) => "no answer for 3 s",
-                Some(Grade::Hung) if lacks_its_address(watch.stall()) => continue,
-                Some(Grade::Hung) => "its data thread has been stuck for 3 s",
-                Some(Grade::Well | Grade::Stalled | Grade::Doubted) | None => continue,
+                Some(Grade::Well | Grade::Doubted) | None => continue,
             };
             if let Some(witnesses) = self.conviction(now, &jury, watch.broker.id, watch.ordinal) {
                 mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark));
@@ -298,8 +228,4 @@ impl Witness {
         });
         (!dead.is_empty()).then(|| (dead, evidence.collect::<Vec<_>>().join("; ")))
     }
-}
-
-fn lacks_its_address(stall: Option<Stall>) -> bool {
-    stall.is_some_and(|stall| stall.work == Work::Address && stall.is_total())
 }

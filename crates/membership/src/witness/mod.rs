@@ -1,8 +1,7 @@
 //! A voter's work as a witness: ask, listen, and tell the other voters.
 //!
 //! A witness counts only the time in which it could have heard an answer. While it is stalled itself, or
-//! out of touch with a majority of the voters, its clocks stand still. While its own work is late, it holds
-//! nobody else's late work against them: so a cause that most voters share, such as overload, demotes nobody.
+//! out of touch with a majority of the voters, its clocks stand still.
 //!
 //! A witness that is starved of CPU is stalled nearly all the time. So it has a second, slower clock, which runs only as
 //! far as a majority of the voters have answered its pings: a broker that was asked as early could have answered too.
@@ -15,7 +14,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Stall, Work};
+use shoal_base::{BrokerId, Moment, Sender, Stall};
 use shoal_metadata::{Duty, Image};
 
 use crate::jury::Testimony;
@@ -64,7 +63,6 @@ pub struct Witness {
     horizon: Moment,
     /// Whether this broker's own work is late.
     pub is_stalled: bool,
-    pub own_stall: Option<Stall>,
 }
 
 impl Witness {
@@ -92,7 +90,6 @@ impl Witness {
             sighted_for: Duration::ZERO,
             horizon: now,
             is_stalled: false,
-            own_stall: None,
         }
     }
 
@@ -163,15 +160,6 @@ impl Witness {
             self.next_review = now;
         }
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
-        // A shortage of CPU makes our own turns late, and explains no late syncs of another's disk. Nor does a short
-        // stall of ours explain a job that has hung for several times as long.
-        let is_unrelated = self.own_stall.zip(stall).is_some_and(|(ours, theirs)| {
-            (ours.work, theirs.work) == (Work::DataThread, Work::Journal)
-                || theirs.oldest_job >= ours.lasted * 3
-        });
-        if self.is_stalled && !is_unrelated {
-            watch.excuse_stall();
-        }
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
             rack.close_question();
@@ -230,7 +218,6 @@ impl Witness {
         self.testify(now, outbox);
         self.announce_lost_voters(now, outbox);
         self.announce_verdict(now, outbox);
-        self.announce_stalled(now, outbox);
         let is_alert = self.watches.values().any(|it| it.is_knocked_at() && it.silence(now) < ms(500));
         self.next_review = if is_alert { self.next_beat.min(now + ALERT_BEAT) } else { self.next_beat };
     }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Verdict, Work, earliest};
+use shoal_base::{BrokerId, HealthReport, Incarnation, Moment, Now, Sender, Stall, Verdict, Work, earliest};
+use shoal_controller::Controller;
 use shoal_membership::{Membership, Output, Way};
-use shoal_metadata::{Delta, Duty, Endpoint, Image, Record, Registration, Settings};
+use shoal_metadata::{AgeClock, Delta, Duty, Endpoint, Image, Record, Registration, Settings};
 
 use super::{Action, Detector, Input, Layout, World, ms};
 
@@ -37,6 +38,10 @@ pub struct Broker {
     pub follows_log: bool,
     pub newest_index_heard: u64,
     me: Sender,
+    /// From its first report of health as the controller. It judges only those.
+    office: Option<Controller>,
+    reported: Option<Moment>,
+    own_report: Option<Box<HealthReport>>,
     elected: Option<Moment>,
     polled: Moment,
 }
@@ -58,6 +63,9 @@ impl Broker {
             follows_log: true,
             newest_index_heard: 0,
             me,
+            office: None,
+            reported: None,
+            own_report: None,
             elected: None,
             polled: now,
         }
@@ -127,9 +135,18 @@ impl Detector for Graded {
     type Message = (Sender, Vec<u8>);
 
     fn handle(&mut self, now: Moment, broker: usize, input: Input<Self::Message>) {
-        let Broker { membership, disk_hung, .. } = &mut self.brokers[broker];
+        let Broker { membership, disk_hung, reported, .. } = &mut self.brokers[broker];
         let stall = disk_hung.filter(|&(since, time)| now - since < time).map(|(since, _)| now - since);
-        membership.set_stall(clock(now), stall.and_then(|age| Stall::of_job(Work::Journal, age)));
+        let stall = stall.and_then(|age| Stall::of_job(Work::Journal, age));
+        membership.set_stall(stall);
+        if reported.map_or(stall.is_some(), |at| now - at >= ms(200) || stall.is_none()) {
+            *reported = stall.map(|_| now);
+            let serial = (now - Moment::START).as_micros() as u64;
+            let report = Box::new(HealthReport { serial, stall, ..HealthReport::default() });
+            membership.send_health(report.clone());
+            self.brokers[broker].own_report = Some(report);
+        }
+        let membership = &mut self.brokers[broker].membership;
         match input {
             Input::Message((from, mut bytes)) => {
                 if let Some(rng) = &mut self.mangler
@@ -155,7 +172,7 @@ impl Detector for Graded {
         broker.polled = now;
         if broker.elected.take_if(|at| *at <= now).is_some() {
             self.controller = number;
-            self.brokers.iter_mut().for_each(|rival| rival.elected = None);
+            self.brokers.iter_mut().for_each(|rival| (rival.elected, rival.office) = (None, None));
             actions.push(Action::Broadcast);
         }
         let broker = &mut self.brokers[number];
@@ -167,7 +184,7 @@ impl Detector for Graded {
                 self.is_controller_heard.then_some(id(self.controller)),
             );
         }
-        let mut outputs = Vec::new();
+        let mut outputs = Vec::from_iter(broker.own_report.take().map(|it| Output::Health(broker.me, it)));
         broker.membership.poll(clock(now), &mut outputs);
         for output in outputs {
             let broker = &mut self.brokers[number];
@@ -190,7 +207,7 @@ impl Detector for Graded {
                         broker.elected.get_or_insert(now + ELECTION);
                     }
                 }
-                Output::Verdict(Verdict::Dead { brokers: dead, .. }) => {
+                Output::Verdict(Verdict { brokers: dead, .. }) => {
                     assert_eq!(number, self.controller);
                     for &(id, _) in &dead {
                         self.set_duty(id, Duty::Fenced);
@@ -198,13 +215,20 @@ impl Detector for Graded {
                     actions.push(Action::Condemn(dead.iter().map(|(id, _)| id.0 as usize).collect()));
                     actions.push(Action::Broadcast);
                 }
-                Output::Verdict(Verdict::Stalled(broker, stall)) => {
-                    assert_eq!(number, self.controller);
-                    self.set_duty(broker.id, Duty::Demoted(stall.work));
-                    actions.push(Action::Condemn(vec![broker.id.0 as usize]));
-                    actions.push(Action::Broadcast);
+                Output::Health(from, report) if number == self.controller => {
+                    let new = || Controller::new(id(number), 0, clock(now), AgeClock::default());
+                    let office = broker.office.get_or_insert_with(new);
+                    office.handle_health(clock(now), &self.image, &self.voters, from, &report);
+                    for record in office.decide(clock(now), &self.image).records {
+                        if let Record::HealthChanged(id, health) = record
+                            && health.duty.is_demoted()
+                        {
+                            self.set_duty(id, health.duty);
+                            actions.extend([Action::Condemn(vec![id.0 as usize]), Action::Broadcast]);
+                        }
+                    }
                 }
-                Output::Verdict(_) => unreachable!("nobody complains in this world"),
+                Output::Health(..) => {}
             }
         }
     }

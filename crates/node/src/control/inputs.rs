@@ -94,13 +94,10 @@ impl ControlPlane {
                     self.send(now, controller, Letter::Usage(report));
                 }
             }
-            ControlInput::Data(FromData::Complain(complaints)) => self.membership.complain(now, complaints),
+            ControlInput::Data(FromData::PeerHealth(peers)) => self.report_health(now, peers),
             ControlInput::Data(FromData::Recovered { disk, heir_of }) => self.life.handle_disk(disk, heir_of),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.excuse_last_turn(now.at);
-                if let Some(time) = load.kept_busy {
-                    self.membership.plead_busy(now, time);
-                }
                 self.vitals.handle_checkup(now.at, &health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
                 if let Some(error) = health.failed {
@@ -186,7 +183,10 @@ impl ControlPlane {
         }
     }
 
-    fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+    pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+        if let (Request::ReportHealth(report), Some(office)) = (&request, &mut self.office) {
+            return office.controller.handle_health(now, self.quorum.image(), &self.roster.0, from, report);
+        }
         if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
             return office.echoes.hear(&self.quorum, from, via, *number, false);
         }

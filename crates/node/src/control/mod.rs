@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, Stall, Work, earliest};
+use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
 use shoal_metadata::{AgeClock, Delta, Duty, Image, Issued, QuorumStatus, Request};
@@ -210,7 +210,8 @@ impl ControlPlane {
             self.outputs.extend(self.addresses.expected().map(ControlOutput::LookForAddress));
         }
         let stall = self.stall(now.at);
-        self.membership.set_stall(now, stall);
+        self.membership.set_stall(stall);
+        self.report_health(now, PeerHealth::default());
 
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
@@ -268,6 +269,14 @@ impl ControlPlane {
 
     fn stall(&self, now: Moment) -> Option<Stall> {
         self.addresses.stall(now).or_else(|| self.vitals.stall(now, self.quorum.stalled_for(now)))
+    }
+
+    /// The report goes both by UDP and by TCP, since the fault that it tells of may stop either.
+    fn report_health(&mut self, now: Now, peers: PeerHealth) {
+        if let Some(report) = self.vitals.report(now.at, self.stall(now.at), peers).filter(|_| self.serving) {
+            self.membership.send_health(report.clone());
+            self.ask(now, Request::ReportHealth(report));
+        }
     }
 
     fn waiting_for(&self) -> Option<String> {
@@ -381,6 +390,9 @@ impl ControlPlane {
                     self.vitals.handle_newer_index(now.at, index);
                     self.quorum.handle_newer_index(now, index, at);
                     self.stirred = true;
+                }
+                membership::Output::Health(from, report) => {
+                    self.take_request(now, from, from, Request::ReportHealth(report))
                 }
                 membership::Output::Verdict(verdict) => {
                     if let Some(office) = &mut self.office {

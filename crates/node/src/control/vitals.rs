@@ -1,18 +1,19 @@
 //! Whether this broker gets its work done. One whose gossip is lively may be useless to its clients, and only it
-//! can tell the witnesses so.
+//! can tell the controller so.
 //!
 //! The control thread asks the data thread for a checkup twice a second. The answer says how the data disk
 //! does, and the time that it takes says how the data thread does.
 
 use std::time::Duration;
 
-use shoal_base::{JobTimer, Moment, Stall, Work};
+use shoal_base::{HealthReport, JobTimer, Moment, PeerHealth, Stall, Work};
 use shoal_metadata::Duty;
 use shoal_storage::Health;
 use shoal_view::Load;
 
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// A peer's word that it has newer metadata is believed for this long, since the peer may be from a history
 /// that an operator has overridden. The witnesses repeat their word far more often to a broker that stalls.
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
@@ -24,6 +25,9 @@ pub struct Vitals {
     /// As of the last checkup.
     data_disk: Option<Stall>,
     missing_metadata: Option<MissingMetadata>,
+    reports: u64,
+    /// When the last report was made, if it told of trouble in this broker itself.
+    trouble_reported_at: Option<Moment>,
     /// The data plane answers its first checkup once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
@@ -47,6 +51,8 @@ impl Default for Vitals {
             checkups: JobTimer::new(Work::DataThread),
             data_disk: None,
             missing_metadata: None,
+            reports: 0,
+            trouble_reported_at: None,
             has_started: false,
             disk_full: false,
             load: Load::default(),
@@ -96,6 +102,26 @@ impl Vitals {
             self.checkups.begin(now);
         }
         due
+    }
+
+    /// A report is made for each finding about peers, and for this broker's own trouble as it begins, lasts and ends.
+    pub fn report(
+        &mut self,
+        now: Moment,
+        stall: Option<Stall>,
+        peers: PeerHealth,
+    ) -> Option<Box<HealthReport>> {
+        let (kept_busy, fails_writes) = (self.load.kept_busy, self.load.has_long_drought);
+        let report = HealthReport { serial: self.reports, stall, kept_busy, fails_writes, peers };
+        let is_due = match self.trouble_reported_at {
+            Some(at) => now - at >= REPORT_EVERY || !report.has_own_trouble(),
+            None => report.has_own_trouble(),
+        };
+        (is_due || report.peers != PeerHealth::default()).then(|| {
+            self.reports += 1;
+            self.trouble_reported_at = report.has_own_trouble().then_some(now);
+            Box::new(report)
+        })
     }
 
     /// The worst stall of the whole broker, given the age of the job that its metadata disk is running.

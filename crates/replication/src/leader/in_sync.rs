@@ -3,19 +3,17 @@
 
 use std::time::Duration;
 
-use shoal_base::{Lag, Moment, mark};
-use shoal_metadata::{Duty, InSyncProposal, Standing, Task};
+use shoal_base::{Moment, mark};
+use shoal_metadata::{InSyncProposal, Standing, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
-use super::drought::Signs;
 use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::patience::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, OWN_DISK_HANGS, PROMPT, SLOW,
-    UNREACHABLE,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE,
 };
 use crate::review::Asks;
 
@@ -47,9 +45,7 @@ impl Leader {
         };
         let alone = (self.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault = (alone || self.is_only_one_late(cx, &lags))
-            && cx.now.at - cx.controller_since > UNREACHABLE
-            || self.drought.calls_for_another_leader(cx.now.at, || has_bad_links(cx));
+        let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
@@ -94,12 +90,6 @@ impl Leader {
     /// A follower that could be spared has been proposed for dropping by the time that it is slow.
     fn must_cut_overhang(&self, cx: &Context, lags: &[Duration]) -> bool {
         self.followers.iter().zip(lags).any(|(it, &lag)| lag >= SLOW && self.needless_from(cx, it).is_some())
-    }
-
-    /// Whether writes have long waited for our own disk, and for no other. Witnesses that can see have demoted us by then.
-    fn is_only_one_late(&self, cx: &Context, lags: &[Duration]) -> bool {
-        let mut awaited = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
-        self.own.lag(&cx.clock) > Some(OWN_DISK_HANGS) && awaited.all(|(_, lag)| lag.is_zero())
     }
 
     fn has_successor(&self) -> bool {
@@ -242,7 +232,7 @@ impl Leader {
         let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
         let is_overdue = followers_lag.max(own_lag).max(oldest_write.unwrap_or_default()) > GIVE_UP;
-        self.drought.review(cx.now.at, Signs { is_overdue, own_lag, followers_lag });
+        self.drought.review(cx.now.at, is_overdue);
         self.stuck = self.isr_size() < self.safe_isr || is_overdue;
         if self.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
@@ -253,13 +243,6 @@ impl Leader {
             self.fail_confirmations(cx);
         }
     }
-}
-
-/// Whether this broker alone keeps its peers waiting, although its disk is in time. A disk that is late is judged by
-/// the witnesses, who know whether theirs are too.
-fn has_bad_links(cx: &Context) -> bool {
-    cx.image.duty(cx.me.id).and_then(Duty::lag).is_some_and(Lag::is_alone)
-        && cx.store.health(cx.now).stall.is_none()
 }
 
 /// How long a follower has kept this partition waiting. A link that is already silent need not be waited

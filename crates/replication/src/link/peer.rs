@@ -10,9 +10,9 @@ use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
-use crate::comparison::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
+use crate::peer_health::Harm;
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
 pub(super) const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);

@@ -15,7 +15,7 @@ fn quick_disks(brokers: usize) -> Setup {
     Setup { storage: Limits::default(), disk_delay: ms(1) / 2, ..Setup::of(brokers) }
 }
 
-fn is_whole(sim: &Sim) -> bool {
+pub fn is_whole(sim: &Sim) -> bool {
     sim.image().partitions().all(|(_, it)| it.in_sync().count() == 3)
 }
 
@@ -23,7 +23,7 @@ fn elections(sim: &Sim) -> usize {
     sim.image().events().filter(|event| event.kind == EventKind::Election).count()
 }
 
-async fn pause(sim: &Sim, broker: BrokerId, time: Duration) {
+pub async fn pause(sim: &Sim, broker: BrokerId, time: Duration) {
     sim.pause(broker);
     sim.sleep(time).await;
     sim.resume(broker);

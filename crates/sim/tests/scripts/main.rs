@@ -35,6 +35,7 @@ mod refusals;
 mod replicas;
 mod revocations;
 mod slow_brokers;
+mod slowest_waits;
 mod stalls;
 mod starvation;
 mod upgrades;

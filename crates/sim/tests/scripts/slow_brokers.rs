@@ -18,7 +18,7 @@ use crate::cast::*;
 /// Each partition is written to this often, however long earlier writes take.
 const WRITE_EVERY: Duration = ms(25);
 /// It has no vote in a cluster of nine.
-const BYSTANDER: BrokerId = BrokerId(7);
+pub const BYSTANDER: BrokerId = BrokerId(7);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Illness {
@@ -53,7 +53,7 @@ pub struct Load {
     pub partitions: Vec<TopicPartition>,
     waits: Rc<RefCell<Vec<Wait>>>,
     /// How many records each write has.
-    records: Rc<Cell<u32>>,
+    pub records: Rc<Cell<u32>>,
     writers: Vec<Task>,
 }
 
@@ -122,7 +122,7 @@ impl Load {
         waits
     }
 
-    fn longest(&self, time: Range<Duration>, is_asked_for: impl Fn(&TopicPartition) -> bool) -> Duration {
+    pub fn longest(&self, time: Range<Duration>, is_asked_for: impl Fn(&TopicPartition) -> bool) -> Duration {
         *self.waits(time, is_asked_for).last().expect("there were writes")
     }
 
@@ -142,7 +142,7 @@ impl Load {
     }
 }
 
-fn nine() -> Setup {
+pub fn nine() -> Setup {
     Setup { storage: Limits::default(), ..Setup::of(9) }
 }
 
@@ -155,11 +155,11 @@ fn lags(sim: &Sim, broker: BrokerId) -> bool {
 }
 
 /// Counts every change of every partition's leader.
-fn leaders_moved(sim: &Sim) -> i32 {
+pub fn leaders_moved(sim: &Sim) -> i32 {
     sim.image().partitions().map(|(_, partition)| partition.epoch.0).sum()
 }
 
-fn leads_anything(sim: &Sim, broker: BrokerId) -> bool {
+pub fn leads_anything(sim: &Sim, broker: BrokerId) -> bool {
     sim.image().partitions().any(|(_, partition)| partition.leader == Some(broker))
 }
 
@@ -559,7 +559,7 @@ fn a_blip_of_slowness_moves_no_leader() {
 }
 
 /// How often any broker has been found to lag.
-fn times_lagged(sim: &Sim) -> usize {
+pub fn times_lagged(sim: &Sim) -> usize {
     sim.image().events().filter(|it| it.text.contains(" lags: ")).count()
 }
 

@@ -1,15 +1,10 @@
-//! What the controller does about brokers that answer, but too slowly.
-//!
-//! Such a broker is not fenced, because it may be all that some partition has. It stays live, and each partition
-//! does without it if it can. One that *lags* keeps its leaderships, so a stall that passes moves none, and the leaders
-//! that it follows stop waiting for it once they see the record. One that is *demoted* also loses its leaderships. So no
-//! number of demotions takes away a partition's last leader or its second copy.
+//! Puts what the policy has found on record.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Lag, Sender, Stall, Verdict, Work, mark};
-use shoal_metadata::{Broker, BrokerHealth, Duty, Fitness, Partition, Record, Replica};
+use shoal_base::{BrokerId, Lag, Stall, Work, mark};
+use shoal_metadata::{Broker, Duty, Fitness, Partition, Replica};
 
 use crate::brokers;
 use crate::budget::{self, Reaction};
@@ -26,71 +21,22 @@ const LAPSES_IF_EMPTIED: u32 = 4;
 /// Slowness that begins this close to another broker's recovery may have come with that broker's partitions.
 const INHERITED_WITHIN: Duration = Duration::from_secs(5);
 
-/// Acts on all verdicts but those of death, and returns the brokers that were demoted. `is_swamped` tells whether a
-/// broker has far more than its share of the load, which would make any other just as slow.
-pub fn judge(
-    draft: &mut Draft,
-    verdicts: &[Verdict],
-    is_swamped: impl Fn(&Draft, BrokerId) -> bool,
-) -> Vec<BrokerId> {
-    let mut demoted = Vec::new();
-    for verdict in verdicts {
-        match *verdict {
-            Verdict::Stalled(who, stall)
-                if duty_of(draft, who).is_some_and(|it| it.can_be_demoted_for(stall.work)) =>
-            {
-                demote_for_stall(draft, who.id, stall);
-                demoted.push(who.id);
-            }
-            Verdict::Lagging(who, lag) if duty_of(draft, who) == Some(Duty::Serving) => {
-                sideline(draft, who.id, lag)
-            }
-            Verdict::Lagging(who, lag)
-                if lag.is_alone()
-                    && matches!(duty_of(draft, who), Some(Duty::Lagging(it)) if !it.is_alone()) =>
-            {
-                note_lags_alone(draft, who.id, lag)
-            }
-            Verdict::Slow(who, lag) if matches!(duty_of(draft, who), Some(Duty::Lagging(_))) => {
-                let is_controller = who.id == draft.history.me;
-                let would_help = !is_relieved(draft, who.id)
-                    && !has_inherited(draft, who.id)
-                    && !is_swamped(draft, who.id);
-                if would_help && budget::spend(draft, Reaction::Demotion { is_controller }) {
-                    mark!("controller: a broker is demoted for being slower than its peers");
-                    draft.set_duty(
-                        who.id,
-                        Duty::Slow(lag),
-                        format!("too slow at answering its peers ({lag})"),
-                    );
-                    demoted.push(who.id);
-                }
-            }
-            Verdict::Prompt(who) if duty_of(draft, who).and_then(Duty::lag).is_some() => {
-                readmit(draft, who.id)
-            }
-            _ => {}
-        }
+/// Takes their partitions from brokers that have just been demoted.
+pub fn relieve(draft: &mut Draft, demoted: &[BrokerId]) {
+    if demoted.is_empty() {
+        return;
     }
-    if !demoted.is_empty() {
-        let brokers = demoted.iter().take(MOST_NAMED).filter_map(|&id| draft.image().broker(id));
-        let mut findings: Vec<_> =
-            brokers.map(|it| format!("broker {} demoted: {}", it.id(), it.health.cause)).collect();
-        if demoted.len() > MOST_NAMED {
-            findings.push(format!("{} more demoted", demoted.len() - MOST_NAMED));
-        }
-        let tally = brokers::sweep(draft, &demoted.iter().copied().collect(), &FxHashMap::default());
-        draft.note_trouble(format!("{}{tally}", findings.join("; ")));
+    let brokers = demoted.iter().take(MOST_NAMED).filter_map(|&id| draft.image().broker(id));
+    let mut findings: Vec<_> =
+        brokers.map(|it| format!("broker {} demoted: {}", it.id(), it.health.cause)).collect();
+    if demoted.len() > MOST_NAMED {
+        findings.push(format!("{} more demoted", demoted.len() - MOST_NAMED));
     }
-    demoted
+    let tally = brokers::sweep(draft, &demoted.iter().copied().collect(), &FxHashMap::default());
+    draft.note_trouble(format!("{}{tally}", findings.join("; ")));
 }
 
-/// `None` unless this run of the broker is the one on record.
-fn duty_of(draft: &Draft, who: Sender) -> Option<Duty> {
-    draft.image().duty(who.id).filter(|_| draft.image().is_current(who.id, who.incarnation))
-}
-
-fn demote_for_stall(draft: &mut Draft, id: BrokerId, Stall { work, lasted, .. }: Stall) {
+pub fn demote_for_stall(draft: &mut Draft, id: BrokerId, Stall { work, lasted, .. }: Stall) {
     mark!("controller: a broker is demoted for its journal", if work == Work::Journal);
     mark!("controller: a broker is demoted for its segments", if work == Work::Segments);
     mark!("controller: a broker is demoted for its reads", if work == Work::Reads);
@@ -100,7 +46,7 @@ fn demote_for_stall(draft: &mut Draft, id: BrokerId, Stall { work, lasted, .. }:
     draft.set_duty(id, Duty::Demoted(work), cause);
 }
 
-fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
+pub fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
     let sidelined = draft.image().brokers().filter(|broker| broker.health.duty.is_sidelined()).count();
     if sidelined < draft.image().most_sidelined() && budget::spend(draft, Reaction::Lag) {
         mark!("controller: a broker lags");
@@ -109,11 +55,8 @@ fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
     }
 }
 
-/// Its peers were slow too when it was found to lag. Only the evidence changes, so none of its waits begins anew.
-fn note_lags_alone(draft: &mut Draft, id: BrokerId, lag: Lag) {
-    let before = draft.image().broker(id).expect("its duty is on record").health.clone();
-    let health = BrokerHealth { duty: Duty::Lagging(lag), cause: lag.to_string(), ..before };
-    draft.push(Record::HealthChanged(id, Box::new(health)));
+pub fn would_demotion_help(draft: &Draft, id: BrokerId) -> bool {
+    !is_relieved(draft, id) && !has_inherited(draft, id)
 }
 
 /// Whether the broker is still held down after an earlier demotion, so that another would take nothing from it.
@@ -136,7 +79,7 @@ fn has_inherited(draft: &Draft, id: BrokerId) -> bool {
         .any(|other| is_cured(other) && other.health.since.abs_diff(since) < INHERITED_WITHIN)
 }
 
-fn readmit(draft: &mut Draft, id: BrokerId) {
+pub fn readmit(draft: &mut Draft, id: BrokerId) {
     mark!("controller: a lagging broker is prompt again");
     let image = draft.image();
     let broker = image.broker(id).expect("its duty is on record");

@@ -1,0 +1,236 @@
+//! This broker's part of its report of health: which peers keep its writers waiting, and which it has lost.
+//!
+//! Harm is the time for which a peer keeps writes waiting beyond the wait that the operator tolerates. It adds up in a
+//! leaky bucket for each peer, so great harm is reported within a second, small harm only if it goes on, and ordinary
+//! hiccups never. A peer is late only beside the others, so whatever slows them all, such as overload, a slow network or
+//! our own illness, names nobody.
+//!
+//! A hung disk or a cut link shows only to what waits for it. So every few seconds a broker that holds any partition
+//! makes one small write and pings each peer, however many partitions it has.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Lag, LatePeer, Lateness, Moment, Now, PeerHealth, mark};
+use shoal_metadata::Image;
+use smallvec::SmallVec;
+
+use crate::Replicas;
+use crate::link::{Links, Peer};
+use crate::message::Message;
+use crate::notice::Output;
+use crate::patience::{REVIEW, SLOW, UNREACHABLE};
+use crate::role::Role;
+
+/// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
+/// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.
+const TIMES_THE_MEDIAN: u32 = 6;
+/// Where waits are short but for a few spikes, those set too high a bar. It is then this many times the median peer's
+/// typical wait, though never under twice its longest, or chance would pick a culprit among peers that all have spikes.
+const TIMES_THE_TYPICAL: u32 = 15;
+/// An ordinary machine's hiccups are shorter than this. So much harm fills the bucket, too.
+const OVERDUE: Duration = Duration::from_millis(500);
+/// The bucket leaks this share of the time that passes.
+const LEAK: f64 = 0.025;
+/// One late answer adds at most this much, so that it takes several hiccups to fill the bucket, however long they are.
+const MOST_AT_ONCE: Duration = Duration::from_millis(120);
+
+/// How often a finding is repeated, and a peer of interest is probed if we have nothing to send it.
+const AGAIN: Duration = Duration::from_millis(100);
+/// Short enough that a ping, the wait for its answer and an election fit well into 15 s.
+const PING_EVERY: Duration = Duration::from_secs(4);
+/// While records flow, at least this many peers are timed, so that there is something to compare with.
+const FEWEST_TIMED: usize = 3;
+/// So many peers are asked to time one that we report, since ours may be the only partitions that it follows.
+const SECOND_OPINIONS: usize = 2;
+
+#[derive(Default)]
+pub struct Comparison {
+    /// `None` while no records flow, so an idle broker pays nothing.
+    look_at: Option<Moment>,
+    probed_at: Moment,
+    pinged_at: Moment,
+}
+
+/// How long one peer has lately taken.
+struct Waits {
+    peer: BrokerId,
+    longest: Duration,
+    typical: Duration,
+}
+
+/// What we hold against one peer.
+#[derive(Default)]
+pub struct Harm {
+    level: Duration,
+    /// A moving average of its answers.
+    typical: Duration,
+    /// When the peer's answers were last weighed.
+    as_of: Moment,
+    reported: Option<(Moment, Lateness)>,
+}
+
+impl Harm {
+    /// Weighs the longest answer since the last call, which was `late_by` so much. Returns whether the bucket overflows.
+    fn add(&mut self, now: Moment, late_by: Duration) -> bool {
+        let passed = now - std::mem::replace(&mut self.as_of, now);
+        // Writes that wait at the same time count once.
+        let level = self.level.saturating_sub(passed.mul_f64(LEAK)) + late_by.min(passed).min(MOST_AT_ONCE);
+        self.level = level.min(OVERDUE);
+        level > OVERDUE
+    }
+}
+
+impl Comparison {
+    pub fn deadline(&self) -> Option<Moment> {
+        self.look_at
+    }
+
+    pub fn poll(&mut self, now: Moment, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+        match self.look_at {
+            Some(at) if now < at => return,
+            Some(_) => self.look(now, image, links, outputs),
+            None => {}
+        }
+        let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle());
+        let pause = least_pause(image.settings().tolerated_wait);
+        let pauses = links.peers().filter_map(|peer| Some(peer.answer_times()?.oldest()? + pause));
+        let next = pauses.filter(|&at| at > now).fold(now + REVIEW, Moment::min);
+        self.look_at = links.peers().any(is_busy).then_some(next);
+    }
+
+    fn look(&mut self, now: Moment, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+        let timed = |peer: &mut Peer| {
+            Some(Waits {
+                peer: peer.who.id,
+                longest: peer.answer_times()?.longest_lately(now)?,
+                typical: peer.harm.typical,
+            })
+        };
+        let waits: SmallVec<[_; 32]> = links.peers().filter_map(timed).collect();
+        let tolerated = image.settings().tolerated_wait;
+        let mut late: Vec<_> = links.peers().filter_map(|peer| judge(now, tolerated, peer, &waits)).collect();
+        let mut are_most_late = false;
+        if now - self.probed_at >= AGAIN {
+            probe(now, std::mem::replace(&mut self.probed_at, now), links);
+            let owed_since = links.peers().filter_map(|peer| peer.answer_times()?.oldest());
+            are_most_late = 2 * owed_since.filter(|&since| now - since >= SLOW).count() > waits.len();
+        }
+        if late.is_empty() && !are_most_late {
+            return;
+        }
+        // One more than may be out shows that the cause is a common one.
+        late.sort_unstable_by_key(|it| it.id);
+        late.truncate(image.most_sidelined() + 1);
+        for word in &late {
+            let is_impartial = |peer: &&mut Peer| late.iter().all(|it| it.id != peer.who.id);
+            for peer in links.peers().filter(is_impartial).take(SECOND_OPINIONS) {
+                peer.send(&Message::Examine(word.id));
+            }
+        }
+        outputs.push(Output::Health(PeerHealth {
+            timed: waits.len(),
+            late,
+            are_most_late,
+            lost: Vec::new(),
+        }));
+    }
+}
+
+impl Replicas {
+    /// To be called about twice a second. Returns the peers that we have lost, who may be unable to say so, or not know it.
+    pub fn check_links(&mut self, now: Now) -> Vec<BrokerId> {
+        self.set_time(now);
+        let cx = &mut self.cx;
+        cx.store.probe();
+        let is_due = now.at - self.comparison.pinged_at >= PING_EVERY;
+        if is_due {
+            self.comparison.pinged_at = now.at;
+            if let Some(&id) = self.roles.keys().next() {
+                cx.store.touch(id);
+            }
+        }
+        cx.links.peers().filter(|peer| is_due || peer.is_on_trial()).for_each(|peer| peer.ping(now.at));
+
+        let unlinked =
+            cx.links.peers().filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > UNREACHABLE);
+        let unlinked = Vec::from_iter(unlinked.map(|peer| peer.who.id));
+        if !unlinked.is_empty() {
+            for role in self.roles.values_mut() {
+                if let Role::Leader(leader) = role {
+                    leader.handle_lost_links(cx, &unlinked);
+                }
+            }
+        }
+        // What cost the cluster its controller may have silenced every link.
+        let is_settled = now.at - cx.controller_since > UNREACHABLE;
+        cx.links
+            .peers()
+            .filter(|peer| is_settled && peer.is_lost(&cx.clock))
+            .map(|peer| peer.who.id)
+            .collect()
+    }
+}
+
+fn least_pause(tolerated: Duration) -> Duration {
+    2 * tolerated
+}
+
+/// `waits` has every peer that has been timed lately.
+fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> Option<LatePeer> {
+    let (who, times) = (peer.who, peer.answer_times()?);
+    let (answered, owed) = (times.take_longest(), times.oldest().map_or(Duration::ZERO, |since| now - since));
+    let is_of_note = answered > Some(tolerated) || owed >= OVERDUE.min(least_pause(tolerated));
+    let median = |measure| {
+        is_of_note.then(|| median_of_others(who.id, waits, measure)).flatten().unwrap_or(Duration::MAX)
+    };
+    let (longest, typical) = (median(|it| it.longest), median(|it| it.typical));
+    let bar = typical
+        .saturating_mul(TIMES_THE_TYPICAL)
+        .clamp(longest.saturating_mul(2), longest.saturating_mul(TIMES_THE_MEDIAN));
+    let is_to_blame = |took| took > tolerated && took > bar;
+    let late_by = |took| if is_to_blame(took) { took - tolerated } else { Duration::ZERO };
+
+    let harm = &mut peer.harm;
+    harm.typical = answered.map_or(harm.typical, |took| (harm.typical * 15 + took) / 16);
+    let (lateness, took) = match answered {
+        Some(took) if harm.add(now, late_by(took)) => (Lateness::Slow, took),
+        _ if owed >= OVERDUE && is_to_blame(owed) => (Lateness::Overdue, owed),
+        _ if owed >= least_pause(tolerated) && owed / 2 >= longest => (Lateness::Paused, owed),
+        _ => return None,
+    };
+    if harm.reported.is_some_and(|(at, of)| of == lateness && now - at < AGAIN) {
+        return None;
+    }
+    harm.reported = Some((now, lateness));
+    mark!("replication: a peer's answer is overdue", if lateness == Lateness::Overdue);
+    mark!("replication: a peer keeps writers waiting", if lateness == Lateness::Slow);
+    Some(LatePeer {
+        id: who.id,
+        incarnation: who.incarnation,
+        lateness,
+        lag: Lag { took, others_took: longest },
+    })
+}
+
+/// Probes the peers of interest that have not been timed since the last call, and then enough others to compare with.
+fn probe(now: Moment, last_call: Moment, links: &mut Links) {
+    let (mut timed, mut records_flow) = (0, false);
+    for peer in links.peers() {
+        let Some(times) = peer.answer_times() else { continue };
+        let (is_of_interest, was_timed) =
+            (std::mem::take(&mut times.is_of_interest), times.was_timed_since(last_call));
+        records_flow |= is_of_interest;
+        timed += usize::from(was_timed || is_of_interest && peer.probe(now));
+    }
+    for peer in links.peers().filter(|_| records_flow) {
+        let is_untimed = peer.answer_times().is_some_and(|times| !times.was_timed_since(last_call));
+        timed += usize::from(timed < FEWEST_TIMED && is_untimed && peer.probe(now));
+    }
+}
+
+/// Of an even number it is the higher, so half of the peers are never slow by the standard of the other half.
+fn median_of_others(but: BrokerId, waits: &[Waits], measure: fn(&Waits) -> Duration) -> Option<Duration> {
+    let mut times: SmallVec<[_; 32]> = waits.iter().filter(|it| it.peer != but).map(measure).collect();
+    let middle = times.len() / 2;
+    (!times.is_empty()).then(|| *times.select_nth_unstable(middle).1)
+}
