@@ -142,13 +142,13 @@ fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
     Ok(header.size())
 }
 
-fn header_of(batch: &[u8]) -> BatchHeader<'_> {
+pub(crate) fn header_of(batch: &[u8]) -> BatchHeader<'_> {
     BatchHeader(batch.first_chunk().expect("a batch holds its header"))
 }
 
 /// A whole, verified batch that has its place in a log. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch(Bytes);
+pub struct Batch(pub(crate) Bytes);
 
 impl Batch {
     /// Takes one batch off the front of `bytes`, whose memory it shares.
@@ -234,6 +234,12 @@ impl NewBatch {
     pub fn set_log_append_time(&mut self, unix_ms: i64) {
         self.0[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
         self.set_max_timestamp(unix_ms);
+    }
+
+    /// Undoes [`Self::set_log_append_time`].
+    pub fn set_create_time(&mut self, max_timestamp: i64) {
+        self.0[ATTRIBUTES + 1] &= !LOG_APPEND_TIME;
+        self.set_max_timestamp(max_timestamp);
     }
 
     pub fn set_max_timestamp(&mut self, unix_ms: i64) {

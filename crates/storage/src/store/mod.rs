@@ -28,7 +28,7 @@ use shoal_disk::Disk;
 
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
-pub use self::lookup::Lookup;
+pub use self::lookup::{Lookup, Pick, Query, Span};
 use self::mending::Mending;
 pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
@@ -303,15 +303,6 @@ impl Store {
     }
 
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
-        self.hand_out(now, true, jobs);
-    }
-
-    /// Lets changes gather for a later [`Store::poll`].
-    pub fn poll_without_journal(&mut self, now: Now, jobs: &mut Vec<Job>) {
-        self.hand_out(now, false, jobs);
-    }
-
-    fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
         self.go_on_verifying();
@@ -324,7 +315,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
+        if let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
             jobs.push(self.begin(now, Work::Journal(write)));
         }
         if self.timers.background_needs_probe() {
