@@ -23,8 +23,9 @@ const REFRESH_EVERY: Duration = Duration::from_secs(20);
 /// By then the clients of a broker that has sent no newer list have timed out by themselves.
 const KEEP_FOR: Duration = Duration::from_secs(90);
 /// A tickled client asks any broker for metadata at once. If that one has not yet applied the fence, franz-go does not ask
-/// again for five seconds.
-const HEAD_START: Duration = Duration::from_millis(100);
+/// again for five seconds. So the fence gets a head start, which grows with the work of applying it.
+const HEAD_START: Duration = Duration::from_millis(10);
+const HEAD_START_PER_PARTITION: Duration = Duration::from_micros(2);
 /// Routes take time to move, so tickles are repeated, with a pause that doubles. Linux replies to one in half a second.
 const FIRST_PAUSE: Duration = Duration::from_millis(600);
 const ROUNDS: u32 = 5;
@@ -133,7 +134,7 @@ impl Tickles {
             let holder =
                 image.floating_ip(ip).and_then(|it| it.holder).filter(|&holder| holder != kept.list.owner);
             if holder == Some(self.me) && is_held(ip) {
-                steps.extend(kept.next_round(now));
+                steps.extend(kept.next_round(now, image));
                 continue;
             }
             (kept.rounds, kept.next_round_at) = (0, None);
@@ -154,8 +155,9 @@ impl Tickles {
 }
 
 impl Kept {
-    fn next_round(&mut self, now: Moment) -> Option<Step> {
-        if self.rounds == ROUNDS || now < *self.next_round_at.get_or_insert(now + HEAD_START) {
+    fn next_round(&mut self, now: Moment, image: &Image) -> Option<Step> {
+        let first = || now + HEAD_START + HEAD_START_PER_PARTITION * image.partition_count() as u32;
+        if self.rounds == ROUNDS || now < *self.next_round_at.get_or_insert_with(first) {
             return None;
         }
         mark!("node: an heir tickles a dead broker's clients");
