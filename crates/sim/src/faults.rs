@@ -252,6 +252,12 @@ impl Sim {
         self.world().machine_mut(broker).device_mut(drive).hung = true;
     }
 
+    /// For pauses shorter than the 50 ms in which a hung disk is looked at again.
+    pub fn pause_disk(&self, broker: BrokerId, drive: Drive, time: Duration) {
+        let until = self.now() + time;
+        self.world().machine_mut(broker).device_mut(drive).paused_until = until;
+    }
+
     pub fn fail_syncs(&self, broker: BrokerId, drive: Drive) {
         info!("* b{broker}'s {drive:?} disk fails its syncs");
         let world = &mut *self.world();

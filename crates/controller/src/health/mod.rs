@@ -174,14 +174,21 @@ impl Health {
         is_swamped: impl Fn(&Draft, BrokerId) -> bool,
     ) -> Vec<BrokerId> {
         let (now, image) = (draft.now(), draft.image().clone());
-        let late = self.evidence.iter().filter(|(_, it)| it.late.within(now, 2 * FRESH).is_some());
-        let late = Vec::from_iter(late.map(|(&id, _)| id));
+        let those = |are: &dyn Fn(&Evidence) -> bool| {
+            Vec::from_iter(self.evidence.iter().filter(|(_, it)| are(it)).map(|(&id, _)| id))
+        };
+        let late = those(&|it| it.late.within(now, 2 * FRESH).is_some());
+        let late_or_paused =
+            those(&|it| it.late.within(now, LATELY).or(it.paused.within(now, FRESH)).is_some());
         let is_pause_enough = self.is_pause_enough(draft);
         let mut demoted = Vec::new();
         for (&id, evidence) in &mut self.evidence {
             let broker = image.broker(id).expect("evidence is of live brokers");
             let duty = broker.health.duty;
-            let pause = evidence.paused.within(now, FRESH);
+            let pause = evidence
+                .paused
+                .within(now, FRESH)
+                .filter(|_| !has_common_cause(&image, &late_or_paused, broker));
             // A broker that was late a moment before the others gets its copies back. One that was demoted stays out.
             let blame = evidence.late.within(now, FRESH);
             let blame = blame.filter(|_| duty.is_demoted() || !has_common_cause(&image, &late, broker));
@@ -229,11 +236,9 @@ impl Health {
     /// Whether pauses are so rare here that one is likely to be a stall. Most of the budget is kept for surer evidence.
     fn is_pause_enough(&self, draft: &Draft) -> bool {
         let (now, image) = (draft.now(), draft.image());
-        let count =
-            |has: fn(&Evidence, Moment) -> bool| self.evidence.values().filter(|it| has(it, now)).count();
+        let hiccups = self.evidence.values().filter_map(|it| it.hiccup.within(now, CALM_FOR.get()));
         draft.age() >= CALM_FOR.get()
-            && 10 * count(|it, now| it.hiccup.within(now, CALM_FOR.get()).is_some()) < image.brokers().count()
-            && count(|it, now| it.paused.within(now, FRESH).is_some()) <= image.most_sidelined()
+            && 10 * hiccups.count() < image.brokers().count()
             && image.budget().spent < Budget::WHOLE / 3
     }
 

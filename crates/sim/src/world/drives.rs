@@ -51,6 +51,7 @@ pub struct Device {
     /// By kind of job: the least that each takes.
     pub delays: [Duration; 4],
     pub hung: bool,
+    pub paused_until: Duration,
     pub failing: bool,
     pub unreadable: bool,
     pub full: bool,
@@ -154,6 +155,10 @@ impl World {
         let Some(at) = machine.jobs.iter().position(|job| job.number == number) else { return };
         let Job { work, started, .. } = &machine.jobs[at];
         let device = &machine.devices[work.drive() as usize];
+        if now < device.paused_until {
+            let rest = device.paused_until - now;
+            return self.after(rest, Event::DiskJob(broker, number));
+        }
         if device.hung || started.is_some_and(|started| now - started < device.delays[work.kind() as usize]) {
             return self.after(ms(50), Event::DiskJob(broker, number));
         }
