@@ -75,7 +75,7 @@ pub enum Output {
     Lost(BrokerId),
     /// This peer has applied more of the metadata log than we have.
     NewerIndex { index: u64, at: Sender },
-    /// For the controller, if this broker is that.
+    /// Only at the controller.
     Health(Sender, Box<HealthReport>),
     /// Only at the controller.
     Verdict(Verdict),

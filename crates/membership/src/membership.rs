@@ -1,6 +1,6 @@
 //! One broker's part: it gossips, answers pings, passes hints on, and is a witness while it is a voter.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use crate::{Knock, Message, Output, Presence, Way};
 const NEWER_INDEX_REPEAT: Duration = ms(100);
 /// A broker whose metadata disk or data thread has been late for this long should not be the controller.
 const TOO_STALLED_TO_LEAD: Duration = ms(1000);
+/// A voter keeps a report of health until it has been repeated, so that it has the evidence if it is elected.
+const KEEP_REPORTS: Duration = ms(250);
 /// Pongs beyond this many between two polls are dropped, as the network might have.
 const MOST_REPLIES: usize = 4096;
 
@@ -42,7 +44,8 @@ pub struct Membership {
     /// What the next poll sends, and whom it reports lost.
     replies: Vec<(Way, SocketAddr, Body)>,
     lost: Vec<BrokerId>,
-    reports: Vec<(Sender, Box<HealthReport>)>,
+    /// The reports of health that have just come, oldest first.
+    reports: VecDeque<(Moment, Sender, Box<HealthReport>)>,
     /// The peer that is furthest ahead of us, and the last index that we reported as such.
     ahead: Option<(u64, Sender)>,
     reported_ahead: (u64, Moment),
@@ -66,7 +69,7 @@ impl Membership {
             fallback: Fallback::default(),
             replies: Vec::new(),
             lost: Vec::new(),
-            reports: Vec::new(),
+            reports: VecDeque::new(),
             ahead: None,
             reported_ahead: (0, now.at),
         }
@@ -151,7 +154,7 @@ impl Membership {
             (Body::Hint(ids), Some(witness)) => {
                 ids.into_iter().for_each(|id| witness.handle_hint(now.at, id))
             }
-            (Body::Health(report), Some(_)) => self.reports.push((from, report)),
+            (Body::Health(report), Some(_)) => self.reports.push_back((now.at, from, report)),
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
@@ -199,13 +202,17 @@ impl Membership {
         }
     }
 
-    /// Sends the report as a datagram to the controller, or to all who may be that.
-    pub fn send_health(&mut self, mut report: Box<HealthReport>) {
+    /// Sends the report as a datagram to every voter.
+    pub fn send_health(&mut self, now: Now, mut report: Box<HealthReport>) {
+        if self.witness.is_some() {
+            self.reports.push_back((now.at, self.me, report.clone()));
+        }
         if encode(&report).len() > PAYLOAD_BYTES {
             report.peers = PeerHealth::default();
         }
-        let may_control = |&&id: &&BrokerId| id != self.me.id && self.controller.is_none_or(|it| it == id);
-        for voter in self.voters.iter().filter(may_control).filter_map(|&id| self.image.broker(id)) {
+        for voter in
+            self.voters.iter().filter(|&&id| id != self.me.id).filter_map(|&id| self.image.broker(id))
+        {
             self.replies.push((Way::Udp, voter.registration.peer_address, Body::Health(report.clone())));
         }
     }
@@ -277,7 +284,10 @@ impl Membership {
         let outbox = &mut Outbox { index: self.image.index, outputs };
         self.replies.drain(..).for_each(|(way, to, body)| outbox.send_by(way, to, body));
         self.lost.drain(..).for_each(|id| outbox.push(Output::Lost(id)));
-        self.reports.drain(..).for_each(|(from, report)| outbox.push(Output::Health(from, report)));
+        if self.controller == Some(self.me.id) {
+            self.reports.drain(..).for_each(|(_, from, report)| outbox.push(Output::Health(from, report)));
+        }
+        while self.reports.pop_front_if(|(at, ..)| now.at - *at >= KEEP_REPORTS).is_some() {}
         if let Some((index, at)) = self.ahead.take().filter(|&(index, _)| index > self.image.index) {
             let (reported, when) = self.reported_ahead;
             if index > reported || now.at - when >= NEWER_INDEX_REPEAT {

@@ -70,11 +70,6 @@ pub struct Harm {
 }
 
 impl Harm {
-    /// A new controller has heard nothing yet.
-    pub fn report_again(&mut self) {
-        self.reported = None;
-    }
-
     /// Weighs the longest answer since the last call, which was `late_by` so much. Returns whether the bucket overflows.
     fn add(&mut self, now: Moment, late_by: Duration) -> bool {
         let passed = now - std::mem::replace(&mut self.as_of, now);

@@ -114,7 +114,6 @@ impl Replicas {
     pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
-            self.cx.links.peers().for_each(|peer| peer.harm.report_again());
         }
     }
 

@@ -41,7 +41,6 @@ pub struct Broker {
     /// From its first report of health as the controller. It judges only those.
     office: Option<Controller>,
     reported: Option<Moment>,
-    own_report: Option<Box<HealthReport>>,
     elected: Option<Moment>,
     polled: Moment,
 }
@@ -65,7 +64,6 @@ impl Broker {
             me,
             office: None,
             reported: None,
-            own_report: None,
             elected: None,
             polled: now,
         }
@@ -143,10 +141,8 @@ impl Detector for Graded {
             *reported = stall.map(|_| now);
             let serial = (now - Moment::START).as_micros() as u64;
             let report = Box::new(HealthReport { serial, stall, ..HealthReport::default() });
-            membership.send_health(report.clone());
-            self.brokers[broker].own_report = Some(report);
+            membership.send_health(clock(now), report);
         }
-        let membership = &mut self.brokers[broker].membership;
         match input {
             Input::Message((from, mut bytes)) => {
                 if let Some(rng) = &mut self.mangler
@@ -184,7 +180,7 @@ impl Detector for Graded {
                 self.is_controller_heard.then_some(id(self.controller)),
             );
         }
-        let mut outputs = Vec::from_iter(broker.own_report.take().map(|it| Output::Health(broker.me, it)));
+        let mut outputs = Vec::new();
         broker.membership.poll(clock(now), &mut outputs);
         for output in outputs {
             let broker = &mut self.brokers[number];

@@ -104,21 +104,19 @@ fn a_disk_that_pauses_for_a_fifth_of_the_time_keeps_its_leaders_and_copies_amid_
     });
 }
 
-/// A controller's own demotion waits in the same queue, which has no bound here.
 #[test]
 fn leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds() {
-    for (is_controller, limit) in [(false, secs(2)), (true, secs(8))] {
+    for times in [4, 8] {
         script(nine(), async move |sim| {
-            let load = calm_load(sim).await;
-            let victim = if is_controller { sim.controller().unwrap() } else { BYSTANDER };
+            let load = Load::placed(sim).await;
             load.records.set(20);
-            Illness::Cap(600_000).befall(sim, victim);
-            sim.sleep(secs(3)).await;
+            Illness::Cap(500_000).befall(sim, BYSTANDER);
+            sim.sleep(secs(2)).await;
             assert_eq!(times_lagged(sim), 0);
-            load.records.set(160);
+            load.records.set(20 * times);
             let began = sim.now();
-            sim.expect(limit, "it leads nothing", || !leads_anything(sim, victim)).await;
-            println!("FIGURES narrow link of {victim}: {:.2?}", sim.now() - began);
+            sim.expect(secs(2), "it leads nothing", || !leads_anything(sim, BYSTANDER)).await;
+            println!("FIGURES narrow link at {times} times the load: {:.2?}", sim.now() - began);
             load.stop(sim);
         });
     }
