@@ -35,8 +35,8 @@ pub struct PeerHealth {
     /// How many peers it has timed lately. About as many are in a position to time any one of them.
     pub timed: usize,
     pub late: Vec<LatePeer>,
-    /// Most of its peers keep it waiting right now, which points to its own link.
-    pub are_most_late: bool,
+    /// Most of its peers give one late answer after another, which points to a queue on its own link.
+    pub are_most_queued: bool,
     /// It has for seconds had no working link to these.
     pub lost: Vec<BrokerId>,
 }

@@ -15,10 +15,10 @@ use shoal_metadata::Image;
 use smallvec::SmallVec;
 
 use crate::Replicas;
-use crate::link::{Links, Peer};
+use crate::link::{AnswerTimes, Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
-use crate::patience::{REVIEW, SLOW, UNREACHABLE};
+use crate::patience::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 use crate::role::Role;
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
@@ -85,10 +85,11 @@ impl Comparison {
         self.look_at
     }
 
-    pub fn poll(&mut self, now: Moment, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+    pub fn poll(&mut self, clock: &Stopwatch, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+        let now = clock.now();
         match self.look_at {
             Some(at) if now < at => return,
-            Some(_) => self.look(now, image, links, outputs),
+            Some(_) => self.look(clock, image, links, outputs),
             None => {}
         }
         let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle());
@@ -98,7 +99,8 @@ impl Comparison {
         self.look_at = links.peers().any(is_busy).then_some(next);
     }
 
-    fn look(&mut self, now: Moment, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+    fn look(&mut self, clock: &Stopwatch, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+        let now = clock.now();
         let timed = |peer: &mut Peer| {
             Some(Waits {
                 peer: peer.who.id,
@@ -109,13 +111,17 @@ impl Comparison {
         let waits: SmallVec<[_; 32]> = links.peers().filter_map(timed).collect();
         let tolerated = image.settings().tolerated_wait;
         let mut late: Vec<_> = links.peers().filter_map(|peer| judge(now, tolerated, peer, &waits)).collect();
-        let mut are_most_late = false;
+        let mut are_most_queued = false;
         if now - self.probed_at >= AGAIN {
             probe(now, std::mem::replace(&mut self.probed_at, now), links);
-            let owed_since = links.peers().filter_map(|peer| peer.answer_times()?.oldest());
-            are_most_late = 2 * owed_since.filter(|&since| now - since >= SLOW).count() > waits.len();
+            // A link that was cut gave its last answer promptly, and owes none once it works again.
+            let is_queued = |times: &&mut AnswerTimes| {
+                times.last_took > tolerated && times.oldest().is_some_and(|since| clock.since(since) >= SLOW)
+            };
+            are_most_queued =
+                2 * links.peers().filter_map(Peer::answer_times).filter(is_queued).count() > waits.len();
         }
-        if late.is_empty() && !are_most_late {
+        if late.is_empty() && !are_most_queued {
             return;
         }
         // One more than may be out shows that the cause is a common one.
@@ -130,7 +136,7 @@ impl Comparison {
         outputs.push(Output::Health(PeerHealth {
             timed: waits.len(),
             late,
-            are_most_late,
+            are_most_queued,
             lost: Vec::new(),
         }));
     }

@@ -182,7 +182,7 @@ impl Replicas {
         }
         self.feed_laggards();
         self.stop_leading_if_reverted();
-        self.comparison.poll(now.at, &self.cx.image, &mut self.cx.links, outputs);
+        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
         self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));

@@ -34,6 +34,13 @@ impl<T> Last<T> {
     }
 }
 
+impl Last<Moment> {
+    /// Of a finding that holds the time at which it began, if it still stands.
+    fn lasted(self, now: Moment) -> Option<Duration> {
+        self.0.filter(|&(last, _)| now - last < FRESH).map(|(last, first)| last - first)
+    }
+}
+
 #[derive(Default)]
 pub struct Evidence {
     pub incarnation: Incarnation,
@@ -47,7 +54,7 @@ pub struct Evidence {
     stall: Last<(Stall, Duration)>,
     pub earlier_stall: Last<Stall>,
     pub fails_writes: Last<bool>,
-    pub waits_for_most: Last<()>,
+    pub has_queue: Last<()>,
     kept_busy: Last<Duration>,
 
     /// The recent reports of its peers, each with the number of peers that its sender times.
@@ -60,7 +67,8 @@ pub struct Evidence {
     pub hiccup: Last<()>,
     /// Overdue, or slow.
     pub late: Last<Lag>,
-    /// With the time at which that began.
+    /// Either of the three, with the time at which that began.
+    troubled: Last<Moment>,
     slow: Last<Moment>,
     /// The longest that its lateness has stopped, only to come back.
     pub longest_gap: Duration,
@@ -80,7 +88,7 @@ impl Evidence {
         self.stall = Last(report.stall.map(|stall| (now, (stall, stall.lasted.min(seen)))));
         self.earlier_stall.note(now, report.stall);
         self.fails_writes.note(now, Some(report.fails_writes));
-        self.waits_for_most.note(now, report.peers.are_most_late.then_some(()));
+        self.has_queue.note(now, report.peers.are_most_queued.then_some(()));
         self.kept_busy.note(now, report.kept_busy);
         true
     }
@@ -98,6 +106,7 @@ impl Evidence {
     pub fn weigh(&mut self, now: Moment) {
         for lateness in std::mem::take(&mut self.unweighed) {
             let Some((at, lag)) = self.agreement(now, lateness) else { continue };
+            self.troubled.note(at, self.troubled.within(at, 2 * FRESH).or(Some(at)));
             if lateness == Lateness::Paused {
                 self.paused.note(at, Some(lag));
                 continue;
@@ -134,7 +143,11 @@ impl Evidence {
 
     /// For how long its peers have been finding it slow, if they still do.
     pub fn slow_for(&self, now: Moment) -> Option<Duration> {
-        self.slow.0.filter(|&(last, _)| now - last < FRESH).map(|(last, first)| last - first)
+        self.slow.lasted(now)
+    }
+
+    pub fn troubled_for(&self, now: Moment) -> Option<Duration> {
+        self.troubled.lasted(now)
     }
 
     /// `memory` is for how long a hiccup counts.

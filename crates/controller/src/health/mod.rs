@@ -5,7 +5,7 @@
 //! | Its peers wait for one answer | 80 ms | machines have lately had hiccups | *lags*: it leaves the ISRs that can spare it |
 //! | The same, or its late answers add up | 500 ms | a rack, or too many, are late too | lags |
 //! | Its answers stay late | 2.5 s | its load would make any broker slow | is *demoted*: its leaderships move too |
-//! | They queue, as those to it do | 500 ms | the same | is demoted |
+//! | They queue, as those to it do | 1.25 s | the same | is demoted |
 //! | Its own work is late | 3 to 5 s | that of most voters is too | is demoted, or fenced if it answers no client |
 //! | It acknowledges no write | 8 s | its followers are as ill | gives way to them (`resignation`) |
 //! | Its followers have no link to it | 4 s | no other leader would have one | gives way to them |
@@ -38,8 +38,9 @@ const CALM_FOR: Threshold<Duration> =
     threshold!("controller: time without hiccups", Duration::from_secs(20), Duration::ZERO);
 /// With the time that the harm takes to add up to a first report, this clearly outlasts a stall of 2 s.
 const STAYS_SLOW: Duration = Duration::from_millis(2500);
-/// A queue that is this long, and stands for as long, is not of one burst.
-const QUEUE: Duration = Duration::from_millis(500);
+/// A queue on a link is no stall, so it need only outlast a short burst, and be this long.
+const STAYS_QUEUED: Duration = Duration::from_millis(1250);
+const LONG_QUEUE: Duration = Duration::from_millis(500);
 /// We must have seen a stall last this long, and a broker is on time once it has reported none for as long.
 const STAYS_STALLED: Duration = Duration::from_secs(3);
 
@@ -204,10 +205,10 @@ impl Health {
                     duties::sideline(draft, id, lag)
                 }
                 (Duty::Lagging(_), Some(lag), _) => {
-                    // A stalled broker does not answer, and one with a slow disk does not wait for its peers.
-                    let has_narrow_link =
-                        lag.took >= QUEUE && evidence.waits_for_most.within(now, FRESH).is_some();
-                    if evidence.slow_for(now) >= Some(if has_narrow_link { QUEUE } else { STAYS_SLOW })
+                    let has_narrow_link = lag.took >= LONG_QUEUE
+                        && evidence.has_queue.within(now, LATELY).is_some()
+                        && evidence.troubled_for(now) >= Some(STAYS_QUEUED);
+                    if (has_narrow_link || evidence.slow_for(now) >= Some(STAYS_SLOW))
                         && duties::would_demotion_help(draft, id)
                         && !is_swamped(draft, id)
                         && budget::spend(draft, Reaction::Demotion { is_controller: id == draft.history.me })

@@ -28,6 +28,7 @@ pub struct AnswerTimes {
     probe: Option<Moment>,
     timed_at: Option<Moment>,
     answered_at: Moment,
+    pub last_took: Duration,
     /// Waiting before this moment is not held against the peer.
     excused_until: Moment,
     /// The longest answer since it was last taken.
@@ -81,8 +82,9 @@ impl AnswerTimes {
         if silence >= STALL {
             self.excused_until = now + AFTER_A_STALL;
         }
+        let took = now - sent_at.max(self.excused_until);
+        self.last_took = took;
         if now > self.excused_until {
-            let took = now - sent_at.max(self.excused_until);
             self.longest = self.longest.max(Some(took));
             match &mut self.recent[0] {
                 Some((began, longest)) if now - *began < PERIOD => *longest = took.max(*longest),
