@@ -28,6 +28,7 @@ mod leftovers;
 mod link;
 mod message;
 mod notice;
+mod owed_compactions;
 mod patience;
 mod peer_health;
 mod read;

@@ -39,6 +39,7 @@ mod slow_brokers;
 mod slowest_waits;
 mod stalls;
 mod starvation;
+mod transfers;
 mod upgrades;
 mod voters;
 mod without_udp;

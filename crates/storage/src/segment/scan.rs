@@ -122,6 +122,7 @@ impl Entry {
 pub(crate) struct Scan<'a> {
     disk: &'a dyn Disk,
     from: Offset,
+    until: Offset,
     min_timestamp: i64,
     segment: Segment,
     file: Arc<dyn File>,
@@ -178,6 +179,7 @@ impl<'a> Scan<'a> {
         Ok(Self {
             disk,
             from,
+            until: Offset::MAX,
             min_timestamp,
             segment,
             file,
@@ -207,6 +209,11 @@ impl<'a> Scan<'a> {
     /// Just behind the batch that it has last given.
     pub fn point(&self) -> Point {
         Point { offset: self.offset, position: self.position, max_timestamp: i64::MAX }
+    }
+
+    /// It stops before the first batch that ends later, without reading that.
+    pub fn ending_by(self, until: Offset) -> Self {
+        Self { until, ..self }
     }
 
     pub fn offset(&self) -> Offset {
@@ -240,11 +247,14 @@ impl<'a> Scan<'a> {
         &mut self,
         mut follow: impl FnMut(&mut Self, usize) -> Result<Option<Batch>, Fault>,
     ) -> Result<Option<Batch>, Fault> {
-        while self.offset < self.segment.end {
+        while self.offset < self.segment.end.min(self.until) {
             let entry = self.entry()?;
             if entry.base >= self.segment.end {
                 // The segment was truncated in a gap that compaction left.
                 self.offset = self.segment.end;
+                break;
+            }
+            if self.until < entry.end.min(self.segment.end) {
                 break;
             }
             let is_wanted = entry.end > self.from && entry.max_timestamp >= self.min_timestamp;
@@ -357,10 +367,11 @@ impl<'a> Scan<'a> {
         let (header, spot) =
             (&self.ahead[SEAL..][..BatchHeader::SIZE], spot_of(&self.ahead).ok_or(Fault::Bad)?);
         let (segment, room) = (&self.segment, self.room.min(MOST_ANNOUNCED).saturating_sub(size));
+        let until = self.until;
         let pointers = self.ahead.chunks_exact(POINTER).zip((self.position..).step_by(POINTER)).skip(1);
         let later = pointers.scan(if self.is_wary { 0 } else { room }, |room, (bytes, position)| {
-            let entry =
-                Entry::read(bytes, segment, position).filter(|it| it.is_pointer && it.end <= segment.end)?;
+            let entry = Entry::read(bytes, segment, position)
+                .filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
             *room = room.checked_sub(entry.size)?;
             Some((spot_of(bytes)?, entry.size))
         });
