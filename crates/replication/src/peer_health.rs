@@ -194,12 +194,16 @@ fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> 
         .saturating_mul(TIMES_THE_TYPICAL)
         .clamp(longest.saturating_mul(2), longest.saturating_mul(TIMES_THE_MEDIAN));
     let is_to_blame = |took| took > tolerated && took > bar;
-    let late_by = |took| if is_to_blame(took) { took - tolerated } else { Duration::ZERO };
+    // Short pauses are borne however often they come, unless the typical write waits too long.
+    let is_felt = |took| took >= least_pause(tolerated) || peer.harm.typical > tolerated;
+    let late_by = answered
+        .filter(|&took| is_to_blame(took) && is_felt(took))
+        .map_or(Duration::ZERO, |it| it - tolerated);
 
     let harm = &mut peer.harm;
     harm.typical = answered.map_or(harm.typical, |took| (harm.typical * 15 + took) / 16);
     let (lateness, took) = match answered {
-        Some(took) if harm.add(now, late_by(took)) => (Lateness::Slow, took),
+        Some(took) if harm.add(now, late_by) => (Lateness::Slow, took),
         _ if owed >= OVERDUE && is_to_blame(owed) => (Lateness::Overdue, owed),
         _ if owed >= least_pause(tolerated) && owed / 2 >= longest => (Lateness::Paused, owed),
         _ => return None,

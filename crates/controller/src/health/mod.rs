@@ -181,6 +181,7 @@ impl Health {
         let late = those(&|it| it.late.within(now, 2 * FRESH).is_some());
         let late_or_paused =
             those(&|it| it.late.within(now, LATELY).or(it.paused.within(now, FRESH)).is_some());
+        let queued = those(&|it| it.has_queue.within(now, LATELY).is_some());
         let is_pause_enough = self.is_pause_enough(draft);
         let mut demoted = Vec::new();
         for (&id, evidence) in &mut self.evidence {
@@ -206,8 +207,10 @@ impl Health {
                 }
                 (Duty::Lagging(_), Some(lag), _) => {
                     let has_narrow_link = lag.took >= LONG_QUEUE
-                        && evidence.has_queue.within(now, LATELY).is_some()
-                        && evidence.troubled_for(now) >= Some(STAYS_QUEUED);
+                        && lag.is_alone()
+                        && evidence.troubled_for(now) >= Some(STAYS_QUEUED)
+                        && queued.contains(&id)
+                        && !has_common_cause(&image, &queued, broker);
                     if (has_narrow_link || evidence.slow_for(now) >= Some(STAYS_SLOW))
                         && duties::would_demotion_help(draft, id)
                         && !is_swamped(draft, id)

@@ -83,13 +83,23 @@ fn hiccups(sim: &Sim) -> Vec<Task> {
 
 #[test]
 fn a_disk_that_pauses_for_a_fifth_of_the_time_keeps_its_leaders_and_copies_amid_hiccups_and_bursts() {
-    script(nine(), async |sim| {
+    keeps_all_beside_a_disk_that_pauses(ms(10), ms(50));
+}
+
+/// That is what becomes of 10 ms if a file system is frozen for them.
+#[test]
+fn so_does_one_whose_pauses_are_a_little_longer_than_the_tolerated_wait() {
+    keeps_all_beside_a_disk_that_pauses(ms(55), ms(95));
+}
+
+fn keeps_all_beside_a_disk_that_pauses(pause: Duration, every: Duration) {
+    script(nine(), async move |sim| {
         let load = calm_load(sim).await;
         let mut faults = hiccups(sim);
-        faults.push(sim.spawn(async |sim| {
+        faults.push(sim.spawn(async move |sim| {
             loop {
-                sim.pause_disk(BYSTANDER, Drive::Logs, ms(10));
-                sim.sleep(ms(50)).await;
+                sim.pause_disk(BYSTANDER, Drive::Logs, pause);
+                sim.sleep(every).await;
             }
         }));
         let (tenths, mut short) = (400, 0);
