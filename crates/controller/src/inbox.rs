@@ -109,7 +109,7 @@ impl Inbox {
             | Request::DiskFull
             | Request::HandOver
             | Request::Echo(_)
-            | Request::EchoForAdmin(_)
+            | Request::UrgentEcho(_)
             | Request::ReportClock(_)
             | Request::ReportHealth(_)
             | Request::ReportFrames(_)

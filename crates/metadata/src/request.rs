@@ -65,8 +65,8 @@ pub enum Request {
         as_of: Duration,
     },
     ReportDeletions(DeletionReport),
-    /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
-    EchoForAdmin(u64),
+    /// Like `Echo`, but a client waits for it.
+    UrgentEcho(u64),
     ReportHealth(Box<HealthReport>),
     /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),

@@ -11,11 +11,11 @@
 //!
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
+mod barrier;
 mod catch_up;
 mod context;
 mod damage;
 mod deleted_topics;
-mod echo;
 mod expiry;
 mod fingerprints;
 mod follower;
@@ -42,8 +42,8 @@ mod skips;
 mod usage;
 mod verification;
 
+pub use barrier::{Arrival, Claim, Passage};
 pub use inquiry::Inquiry;
-pub use leader::{Arrival, Lease};
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use read::{Isolation, Offsets, Read};
