@@ -72,6 +72,9 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
+- [check-of-waits-and-histories](check-of-waits-and-histories.md): one of absent voters, ages, epochs and generations.
+- [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
+- [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
@@ -85,6 +88,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
+- [tokens-and-audit](tokens-and-audit.md): OAUTHBEARER, and who changed or was denied what.
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
