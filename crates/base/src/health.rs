@@ -60,6 +60,11 @@ pub enum Lateness {
     Slow,
 }
 
+/// Shorter pauses are borne however often they come, as long as the typical write keeps within the tolerated wait.
+pub fn long_pause(tolerated_wait: Duration) -> Duration {
+    2 * tolerated_wait
+}
+
 /// How long a broker took to confirm a write, beside how long others took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lag {

@@ -29,7 +29,7 @@ pub use cluster_time::{ClusterTime, Date, Timekeeper};
 pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
 pub use guessers::Guessers;
-pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth};
+pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth, long_pause};
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use producer_id::ProducerOwner;

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Lag, LatePeer, Lateness, Moment, Now, PeerHealth, mark};
+use shoal_base::{BrokerId, Lag, LatePeer, Lateness, Moment, Now, PeerHealth, long_pause, mark};
 use shoal_metadata::Image;
 use smallvec::SmallVec;
 
@@ -66,7 +66,8 @@ pub struct Harm {
     typical: Duration,
     /// When the peer's answers were last weighed.
     as_of: Moment,
-    reported: Option<(Moment, Lateness)>,
+    /// With whether it was of a long pause.
+    reported: Option<(Moment, (Lateness, bool))>,
 }
 
 impl Harm {
@@ -93,9 +94,12 @@ impl Comparison {
             None => {}
         }
         let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle());
-        let pause = least_pause(image.settings().tolerated_wait);
-        let pauses = links.peers().filter_map(|peer| Some(peer.answer_times()?.oldest()? + pause));
-        let next = pauses.filter(|&at| at > now).fold(now + REVIEW, Moment::min);
+        // The pause of a peer that is usually prompt is reported the moment that it becomes one, or a long one.
+        let tolerated = image.settings().tolerated_wait.min(OVERDUE);
+        let prompt = links.peers().filter(|peer| peer.harm.typical < tolerated / 2);
+        let owed_since = prompt.filter_map(|peer| peer.answer_times()?.oldest());
+        let marks = owed_since.flat_map(|since| [since + tolerated, since + long_pause(tolerated)]);
+        let next = marks.filter(|&at| at > now).fold(now + REVIEW, Moment::min).max(now + REVIEW / 8);
         self.look_at = links.peers().any(is_busy).then_some(next);
     }
 
@@ -177,15 +181,11 @@ impl Replicas {
     }
 }
 
-fn least_pause(tolerated: Duration) -> Duration {
-    2 * tolerated
-}
-
 /// `waits` has every peer that has been timed lately.
 fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> Option<LatePeer> {
     let (who, times) = (peer.who, peer.answer_times()?);
     let (answered, owed) = (times.take_longest(), times.oldest().map_or(Duration::ZERO, |since| now - since));
-    let is_of_note = answered > Some(tolerated) || owed >= OVERDUE.min(least_pause(tolerated));
+    let is_of_note = answered > Some(tolerated) || owed >= OVERDUE.min(tolerated);
     let median = |measure| {
         is_of_note.then(|| median_of_others(who.id, waits, measure)).flatten().unwrap_or(Duration::MAX)
     };
@@ -194,8 +194,7 @@ fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> 
         .saturating_mul(TIMES_THE_TYPICAL)
         .clamp(longest.saturating_mul(2), longest.saturating_mul(TIMES_THE_MEDIAN));
     let is_to_blame = |took| took > tolerated && took > bar;
-    // Short pauses are borne however often they come, unless the typical write waits too long.
-    let is_felt = |took| took >= least_pause(tolerated) || peer.harm.typical > tolerated;
+    let is_felt = |took| took >= long_pause(tolerated) || peer.harm.typical > tolerated;
     let late_by = answered
         .filter(|&took| is_to_blame(took) && is_felt(took))
         .map_or(Duration::ZERO, |it| it - tolerated);
@@ -205,13 +204,14 @@ fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> 
     let (lateness, took) = match answered {
         Some(took) if harm.add(now, late_by) => (Lateness::Slow, took),
         _ if owed >= OVERDUE && is_to_blame(owed) => (Lateness::Overdue, owed),
-        _ if owed >= least_pause(tolerated) && owed / 2 >= longest => (Lateness::Paused, owed),
+        _ if owed >= tolerated && owed / 2 >= longest => (Lateness::Paused, owed),
         _ => return None,
     };
-    if harm.reported.is_some_and(|(at, of)| of == lateness && now - at < AGAIN) {
+    let finding = (lateness, lateness == Lateness::Paused && took >= long_pause(tolerated));
+    if harm.reported.is_some_and(|(at, last)| last == finding && now - at < AGAIN) {
         return None;
     }
-    harm.reported = Some((now, lateness));
+    harm.reported = Some((now, finding));
     mark!("replication: a peer's answer is overdue", if lateness == Lateness::Overdue);
     mark!("replication: a peer keeps writers waiting", if lateness == Lateness::Slow);
     Some(LatePeer {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{
-    BrokerId, HealthReport, Moment, PartitionId, Sender, Stall, Threshold, Verdict, Work, mark, threshold,
+    BrokerId, HealthReport, Lag, Moment, PartitionId, Sender, Stall, Verdict, Work, long_pause, mark,
 };
 use shoal_metadata::{Broker, Budget, Duty, Image};
 
@@ -32,10 +32,6 @@ use crate::draft::Draft;
 use crate::resignation::Resignations;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// A stall looks like a hiccup until it has outlasted one. So a mere pause draws a reaction only where machines have
-/// gone this long without hiccups.
-const CALM_FOR: Threshold<Duration> =
-    threshold!("controller: time without hiccups", Duration::from_secs(20), Duration::ZERO);
 /// With the time that the harm takes to add up to a first report, this clearly outlasts a stall of 2 s.
 const STAYS_SLOW: Duration = Duration::from_millis(2500);
 /// A queue on a link is no stall, so it need only outlast a short burst, and be this long.
@@ -113,7 +109,9 @@ impl Health {
         }
         self.evidence.retain(|&id, it| {
             it.weigh(now);
-            image.is_current(id, it.incarnation) && image.is_live(id) && it.matters(now, CALM_FOR.get())
+            image.is_current(id, it.incarnation)
+                && image.is_live(id)
+                && it.matters(now, image.settings().calm_for)
         });
         self.review_at = (!self.evidence.is_empty()).then_some(now + REVIEW_EVERY);
 
@@ -183,6 +181,8 @@ impl Health {
             those(&|it| it.late.within(now, LATELY).or(it.paused.within(now, FRESH)).is_some());
         let queued = those(&|it| it.has_queue.within(now, LATELY).is_some());
         let is_pause_enough = self.is_pause_enough(draft);
+        let tolerated = image.settings().tolerated_wait;
+        let is_long = |lag: Lag| lag.took >= long_pause(tolerated) && lag.others_took <= tolerated;
         let mut demoted = Vec::new();
         for (&id, evidence) in &mut self.evidence {
             let broker = image.broker(id).expect("evidence is of live brokers");
@@ -199,8 +199,9 @@ impl Health {
             }
             match (duty, blame, pause) {
                 (Duty::Serving, Some(lag), _) => duties::sideline(draft, id, lag),
+                // A controller reads of its own pause only when that is over.
                 (Duty::Serving, None, Some(lag))
-                    if is_pause_enough && lag.others_took <= image.settings().tolerated_wait =>
+                    if is_pause_enough && is_long(lag) && id != draft.history.me =>
                 {
                     mark!("controller: a pause is taken for a stall");
                     duties::sideline(draft, id, lag)
@@ -237,11 +238,13 @@ impl Health {
         demoted
     }
 
-    /// Whether pauses are so rare here that one is likely to be a stall. Most of the budget is kept for surer evidence.
+    /// A stall looks like a hiccup until it has outlasted one. So a pause draws a reaction only where hiccups are rare, and
+    /// most of the budget is kept for surer evidence.
     fn is_pause_enough(&self, draft: &Draft) -> bool {
         let (now, image) = (draft.now(), draft.image());
-        let hiccups = self.evidence.values().filter_map(|it| it.hiccup.within(now, CALM_FOR.get()));
-        draft.age() >= CALM_FOR.get()
+        let hiccups =
+            self.evidence.values().filter_map(|it| it.hiccup.within(now, image.settings().calm_for));
+        draft.age() >= image.settings().calm_for
             && 10 * hiccups.count() < image.brokers().count()
             && image.budget().spent < Budget::WHOLE / 3
     }

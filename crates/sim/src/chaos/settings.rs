@@ -98,6 +98,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "scrub.period.ms" => dice.scale(10_000, HOUR_MS),
         "move.max.disk.percent" => dice.between(10, 100),
         "slow.broker.wait.ms" => dice.scale(1, 200),
+        "slow.broker.calm.ms" => dice.scale(1, 5000),
         "follower.lag.max.ms" => dice.scale(100, 2500),
         "rack.silence.ms" => dice.scale(50, 2000),
         "machine.silence.ms" => dice.scale(100, 2000),

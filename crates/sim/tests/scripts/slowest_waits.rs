@@ -11,7 +11,7 @@ use crate::slow_brokers::{BYSTANDER, Illness, Load, leaders_moved, leads_anythin
 
 const STALLED_FOLLOWER: Duration = ms(120);
 /// After this long without hiccups, a pause is taken for a stall.
-const CALM: Duration = secs(20);
+const CALM: Duration = secs(30);
 
 async fn calm_load(sim: &Sim) -> Load {
     sim.sleep(CALM).await;
