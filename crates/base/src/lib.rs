@@ -10,6 +10,7 @@ mod health;
 mod hold_down;
 mod ids;
 pub mod marks;
+mod prefetch;
 mod producer_id;
 mod recent;
 mod retention;
@@ -32,6 +33,7 @@ pub use guessers::Guessers;
 pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth, long_pause};
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
+pub use prefetch::{prefetch, prefetch_value};
 pub use producer_id::ProducerOwner;
 pub use recent::Recent;
 pub use retention::Retention;
@@ -48,4 +50,11 @@ pub use version::{Version, Versions};
 /// The checksum of Kafka's record batches, and of everything that Shoal stores.
 pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// The same as of these pieces joined.
+pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    pieces.for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
 }

@@ -105,11 +105,7 @@ impl Store {
             }
             from = chunk.until;
         }
-        Lookup::Found(Span::of(
-            log.tail.ending_after(from).cloned().map(Batches::from),
-            from..before,
-            query.pick,
-        ))
+        Lookup::Found(Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick))
     }
 
     /// Loads what a look-up is about to need, unless the disk has enough to do. Returns whether that is loaded or on its way.
@@ -158,7 +154,7 @@ impl Store {
         };
         // A span would take a handle of each batch that fits without the overhead.
         if let Some(log) = self.logs.get(&id).filter(|log| log.tail.from() <= from) {
-            return Lookup::Found(log.tail.ending_after(from).cloned().take_while(fits).collect());
+            return Lookup::Found(log.tail.ending_after(from).take_while(fits).collect());
         }
         let query = Query { reader: Reader::Broker, id, offsets: from..before, pick: Pick::Bytes(max_bytes) };
         self.look_up(&query).map(|span| span.into_batches().take_while(fits).collect())
