@@ -54,6 +54,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [one-silent-machine](one-silent-machine.md): a short wait for a machine whose kernel answers nobody, and its bound.
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
+- [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
+- [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
 - [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.

@@ -840,6 +840,14 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict. (An independent check, by reading.) |
 | The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | **Weaker:** any broker may then exit so, for the rest of the seed. (An independent check, by reading.) |
 
+## One health policy
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | Not yet checked. |
+| The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | Not yet checked. |
+| `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -682,7 +682,11 @@ fn no_broker_leaves_an_isr_while_the_links_of_a_slow_one_are_made_anew() {
 #[test]
 #[should_panic(expected = "slowness fails the readiness of no broker")]
 fn nor_while_those_of_a_much_slower_one_are() {
-    script(Setup { brokers: 3, ..nine() }, async move |sim| {
+    (0..16).for_each(renew_the_links_of_a_much_slower_broker);
+}
+
+fn renew_the_links_of_a_much_slower_broker(seed: u64) {
+    script(Setup { brokers: 3, seed, ..nine() }, async move |sim| {
         let (load, victim) = (Load::placed(sim).await, BrokerId(1));
         sim.brokers().into_iter().for_each(|broker| sim.slow_disk(broker, Drive::Logs, ms(60)));
         sim.sleep(secs(2)).await;

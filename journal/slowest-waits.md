@@ -1,0 +1,54 @@
+# The slowest waits
+
+## The load generator
+
+It stalled for half a minute when thousands of producers lost their first connection together, since each thread then linked the same lambda. It now hangs up on a spare producer first.
+It also has the JVM compile no path away, which was [the second spike](the-second-spike.md). `result.json` has each leader's longest wait for every tenth of a second, from which the causes below were read.
+
+## A stalled follower
+
+Writes waited 530 ms, of which 500 were one constant. **That constant cannot simply be lowered.** The seeds of ordinary weather pause every machine for up to 400 ms and allow no reaction,
+and a stall looks like such a hiccup until it has outlasted one. Only the past can tell them apart.
+
+| Design | Longest write, simulated | Runs of ordinary weather on three brokers that react |
+|---|--:|--:|
+| Wait 500 ms | 532 ms | none |
+| Always wait 80 ms | | nearly all, by reasoning |
+| Wait 80 ms if no pause of 80 ms has passed in the last 20 s (`40ca3f1a`) | 90 to 92 ms | 20 of 100 |
+| **Wait 80 ms if no pause of 40 ms has passed in the last 30 s** | the same | 0.5%, by a model of the hiccups |
+
+We had taken the hiccups' lengths for evenly spread, and expected the third design to react in one run of 300. They are spread by their logarithm, so most are short. The same model gives 25% for it,
+3.7% for 80 ms and 30 s, and 6.8% for 40 ms and 20 s.
+
+The price is that a cluster waits 500 ms in its first 30 s, and on noisy machines. That is also what keeps it from flapping on a busy one. `slow.broker.calm.ms=0` takes the other side of the trade.
+A lag for a mere pause ends 0.5 s after it, and draws only on the first third of the budget.
+
+The broker now looks at the moment that an answer is 80 ms late, and a leader proposes as soon as it sees the record. Each had waited for a timer of 25 ms. By themselves these gain 6 to 20 ms.
+
+## A link that is too narrow
+
+Slowness had to last 2.5 s after its harm had added up, so that a stall moves no leader. But a queue is no stall: answers go on coming, each later than is tolerated, and the broker finds the same of most
+of its peers. A slow disk does not wait for its peers, and a cut link gave its last answer promptly. A queue of 500 ms now costs the leaders 1.25 s after the trouble began.
+
+| From a fourfold surge until the broker leads nothing | Before | After |
+|---|--:|--:|
+| Nine real brokers at a quarter of `narrow-surge`, on a busy machine, one run each | 3.49 s | 1.52 s |
+| Simulated, five dice | | 1.55 to 1.60 s |
+
+- Our first rule waited for the bucket of harm too. Large frames are answered rarely, and each adds only 120 ms, so it took over 2 s for four dice of five.
+- It also took any broker for queued whose peers all owed an answer. After a cut of 2 s that holds until TCP's next retransmission. We found that by reading.
+- The second rule demoted a broker when every link was narrow, and one whose disk crawled most. Two old scripts caught it. The other peers must now be prompt, and few brokers queued.
+
+A burst that fills one broker's link for over 1.25 s now moves its leaders, where 3 s were needed. A controller's own demotion waits in its queue. The simulator's queues have no bound, and there it missed the 2 s.
+
+## A disk that pauses
+
+With pauses of 10 ms in every 50, nothing was ever wrong. But freezing a file system takes 50 ms by itself, so the yardstick's "10 ms" holds a write for 63 ms in the median. That is over the tolerated 40 ms,
+ten times a second, and cost the broker its leaders after 8 s. Its typical write was within the tolerated wait all along. An answer under twice that wait now counts as harm only if the typical one is late too.
+
+Our first script seemed to show the fault at a true 10 ms. The simulator looks at a hung disk every 50 ms, which was just the pauses' period.
+
+## A rack's loss
+
+Every write waits about 250 ms for the fence. Those to a dead leader waited 450 to 570 ms, for the tickles' head start of 100 ms and then the client's own back-off. The head start is now 10 ms,
+and 2 µs for each partition, which is 90 ms at 40,000. It protects franz-go from asking a broker that has not applied the fence, so that race is likelier on small, busy clusters.
