@@ -13,7 +13,6 @@
 
 mod barrier;
 mod catch_up;
-mod comparison;
 mod context;
 mod damage;
 mod deleted_topics;
@@ -31,6 +30,7 @@ mod message;
 mod notice;
 mod owed_compactions;
 mod patience;
+mod peer_health;
 mod read;
 mod replacing;
 mod replicas;
@@ -39,7 +39,6 @@ mod role;
 mod safekeeping;
 mod serve;
 mod skips;
-mod sounding;
 mod usage;
 mod verification;
 

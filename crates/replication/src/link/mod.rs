@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
 
-use answer_times::AnswerTimes;
+pub(crate) use answer_times::AnswerTimes;
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
 pub(crate) use frames::{BadFrame, FrameReader};
