@@ -8,8 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use clap::Parser;
+use mimalloc::MiMalloc;
 use shoal_sim::{run_calm_seed, run_seed_with, run_seeds, traced};
 use tracing::Level;
+
+#[global_allocator]
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 /// A mark is rare if fewer than one seed in this many reach it. Other seeds would miss a mark that 3 of 2,000 reach one
 /// time in twenty, and one that 16 reach once in nine million.

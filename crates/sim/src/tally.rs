@@ -27,10 +27,13 @@ impl Tally {
         self.counts.get(what).copied().unwrap_or(0)
     }
 
+    fn runs_with(&self, what: &str) -> u64 {
+        self.runs.get(what).copied().unwrap_or(0)
+    }
+
     /// Each mode that the brokers' code names with [`shoal_base::mark`], with the number of runs that entered it, the rarest first.
     pub fn marks(&self) -> Vec<(u64, &'static str)> {
-        let runs = |mark| self.runs.get(mark).copied().unwrap_or(0);
-        let mut marks = Vec::from_iter(shoal_base::marks::all().map(|mark| (runs(mark), mark)));
+        let mut marks = Vec::from_iter(shoal_base::marks::all().map(|mark| (self.runs_with(mark), mark)));
         marks.sort_unstable();
         marks.dedup();
         marks
@@ -39,6 +42,7 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))
+        writeln!(f, "{:>12} {:>7}", "times", "seeds")?;
+        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12} {:>7}  {what}", self.runs_with(what)))
     }
 }
