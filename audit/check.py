@@ -7,7 +7,7 @@ from pathlib import Path
 from statistics import median
 
 from history import History
-from promises import compaction, flood, health, leaders, records, retention, timing
+from promises import compaction, flood, followers, health, leaders, records, retention, timing
 
 CHECKS = [
     ("1", records.acknowledged_writes_stay),
@@ -48,6 +48,9 @@ CHECKS = [
     ("docs", health.slowness_fails_no_readiness),
     ("docs", timing.overdue_writes_time_out),
     ("docs", records.no_fetch_is_out_of_range),
+    ("docs", followers.followers_deny_no_record),
+    ("docs", followers.a_consumer_in_a_rack_misses_nothing),
+    ("docs", followers.it_leaves_a_failed_follower),
     ("docs", records.committed_offsets_stay),
     ("docs", records.the_group_skips_nothing),
     ("docs", timing.brokers_do_not_die_by_themselves),
@@ -64,6 +67,7 @@ SHORT = [
     compaction.compaction_keeps_the_order, records.nothing_is_invented, leaders.one_leader_an_epoch, leaders.stale_leaders_refuse,
     leaders.one_order_of_changes, leaders.created_topics_stay, leaders.views_never_go_back, records.once_and_in_order,
     records.committed_offsets_stay, records.the_group_skips_nothing, timing.brokers_do_not_die_by_themselves,
+    followers.followers_deny_no_record, followers.a_consumer_in_a_rack_misses_nothing,
 ]
 
 

@@ -101,6 +101,10 @@ def tail(run):
     Reader(run, "tail").from_where_it_was().until(run.end)
 
 
+def in_rack(run):
+    Reader(run, "in_rack", **{"client.rack": "rack0"}).from_where_it_was().until(run.end)
+
+
 def member(run):
     reader = Reader(run, "member", **{"enable.auto.commit": True, "auto.offset.reset": "earliest", "session.timeout.ms": 6000})
     reader.consumer.subscribe([TOPIC])

@@ -219,6 +219,19 @@ def each_kind_of_request_succeeds(history):
         commit["error"] = 16
 
 
+def followers_deny_no_record(history):
+    fetch = history.answered("rack fetch")[-1]
+    fetch["offset"] = fetch["wanted"] - 1
+
+
+def a_consumer_in_a_rack_misses_nothing(history):
+    del history.batches["in_rack"][::2]
+
+
+def it_leaves_a_failed_follower(history):
+    del history.batches["in_rack"][1:]
+
+
 def main():
     missed = 0
     for _, check in CHECKS:

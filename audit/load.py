@@ -58,7 +58,8 @@ def main():
     for topic in AGING:
         create_topic(run, topic, AGING_PARTITIONS)
     jobs = [Process(target=clients.write, args=(run, writer)) for writer in clients.WRITERS]
-    jobs += [Process(target=clients.outliving_deadlocks, args=(run, read)) for read in (clients.tail, clients.member, clients.reread)]
+    readers = clients.tail, clients.in_rack, clients.member, clients.reread
+    jobs += [Process(target=clients.outliving_deadlocks, args=(run, read)) for read in readers]
     jobs += [Process(target=work, args=(run,)) for work in (keyed.write, flood)]
     jobs += [Process(target=write, args=(run, writer)) for writer in ("java", "noretry")]
     jobs += [Process(target=lambda: Probes(run).all())]

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import aging
 import wire
-from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
+from record import PARTITIONS, RACKS, TOPIC, Recorder, name_of, sleep_until
 
 
 class Probes:
@@ -69,6 +69,14 @@ class Probes:
                 offset = random.choice([0, self.written[partition]])
                 self.ask("fetch", broker, wire.fetch, TOPIC, partition, offset, partition=partition, wanted=offset)
 
+    def read_at_follower(self, broker, partition):
+        """The newest acknowledged record, from a broker that says that it holds a copy and does not lead."""
+        for _ in self.until_the_end(0.6):
+            state = self.views.get(broker, {}).get("partitions", {}).get(f"{TOPIC}/{partition}")
+            if (offset := self.written[partition]) and state and state[0] != broker and broker in state[2]:
+                rack = f"rack{broker % RACKS}"
+                self.ask("rack fetch", broker, wire.fetch_in_rack, TOPIC, partition, offset, rack, partition=partition, wanted=offset)
+
     def with_coordinator(self, group):
         """Whichever broker some broker names, so a stale coordinator is asked too."""
         for _ in self.until_the_end(0.3):
@@ -95,7 +103,7 @@ class Probes:
     def all(self):
         brokers = range(len(self.run.hosts))
         jobs = [*itertools.product([self.watch, self.watch_readiness], brokers), (self.create, 1), (self.create, 2)]
-        jobs += itertools.product([self.write, self.measure], brokers, range(PARTITIONS))
+        jobs += itertools.product([self.write, self.measure, self.read_at_follower], brokers, range(PARTITIONS))
         jobs += itertools.product([self.commit, self.read_commits], [f"group{number}" for number in range(6)])
         for work, *arguments in jobs:
             threading.Thread(target=work, args=arguments).start()

@@ -132,6 +132,15 @@ def fetch(host, topic, partition, offset):
     return error, sum(answer.take("q15xi")) if size > 0 else None
 
 
+def fetch_in_rack(host, topic, partition, offset, rack):
+    """As `fetch`, by a consumer in this rack. Without records, it gives the last offset by the high watermark, if it is told one."""
+    body = pack("iiiibii", -1, 0, 0, 1, 0, 0, -1) + one_partition(topic, partition) + pack("iqqii", -1, offset, -1, 1, 0) + string(rack)
+    answer = call(host, 1, 11, body)
+    answer.take("ihi")
+    error, end, _, _, _, _, size = answer.only_partition().take("hqqqiii")
+    return error, sum(answer.take("q15xi")) if size > 0 else end - 1 if end >= 0 else None
+
+
 def create_topic(host, topic, partitions, settings=None):
     settings = {"retention.ms": -1, **(settings or {})}
     configs = pack("i", len(settings)) + b"".join(string(name) + string(str(value)) for name, value in settings.items())

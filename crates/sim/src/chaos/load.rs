@@ -237,10 +237,12 @@ impl Crowd {
 }
 
 /// Tails the partition, but now and then reads the past again, looks up a time, or asks any broker at all for an end.
+/// Half of these consumers name a rack, and now and then try any broker at all for records.
 async fn consume(sim: &Sim, partition: &TopicPartition) {
     let (dice, mut consumer) = (&mut sim.dice(), sim.consumer(partition));
     consumer.max_bytes = dice.scale(2000, 1 << 20) as i32;
     consumer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
+    let names_rack = dice.chance(0.5);
     loop {
         match dice.between(0, 39) {
             0 => consumer.position = dice.between(0, consumer.position as u64) as i64,
@@ -257,6 +259,7 @@ async fn consume(sim: &Sim, partition: &TopicPartition) {
                 )
                 .await;
             }
+            8..12 if names_rack => consumer.prefer(sim.any_broker()),
             _ => consumer.poll().await,
         }
     }

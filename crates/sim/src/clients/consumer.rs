@@ -11,6 +11,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 };
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use shoal_base::{Batch, BrokerId, Offset};
+use shoal_metadata::{Partition, Standing};
 use tracing::debug;
 
 use super::routing::Route;
@@ -28,6 +29,10 @@ pub struct Consumer {
     pub position: Offset,
     pub max_bytes: i32,
     pub max_wait: Duration,
+    /// As `client.rack`.
+    pub rack: String,
+    /// The follower that its leader has sent it to.
+    preferred: Option<Connection>,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
@@ -36,7 +41,8 @@ pub struct Consumer {
 impl Sim {
     pub fn consumer(&self, partition: &TopicPartition) -> Consumer {
         let (sim, partition, route) = (self.clone(), partition.clone(), Route::new(self, partition));
-        Consumer { position: 0, max_bytes: 1 << 20, max_wait: ms(500), sim, partition, route }
+        let (rack, preferred) = Default::default();
+        Consumer { position: 0, max_bytes: 1 << 20, max_wait: ms(500), rack, preferred, sim, partition, route }
     }
 
     /// The latest offset, which can be no lower than any that a client had seen when it asked.
@@ -91,7 +97,19 @@ impl Sim {
         partition: &TopicPartition,
         from: Offset,
     ) -> Result<PartitionData, Trouble> {
-        fetch(&mut self.connect(at), partition, from, 1 << 20, Duration::ZERO).await
+        fetch(&mut self.connect(at), partition, from, 1 << 20, Duration::ZERO, "").await
+    }
+
+    pub fn rack_name(&self, broker: BrokerId) -> String {
+        self.image().broker(broker).map(|it| it.registration.rack.clone()).unwrap_or_default()
+    }
+
+    /// The partition, if by this broker's own image another leads it.
+    fn followed_at(&self, broker: BrokerId, partition: &TopicPartition) -> Option<Partition> {
+        let world = self.world();
+        let image = world.process(broker)?.data.replicas().image();
+        let state = image.topic_named(&partition.topic)?.partitions.get(partition.index as usize)?;
+        (state.leader != Some(broker)).then(|| state.clone())
     }
 
     /// Asks this broker, once. It is -1 for an epoch that never was, and otherwise after all that was read of the epoch.
@@ -176,7 +194,16 @@ impl Consumer {
         self.route.staleness = probability;
     }
 
-    /// One fetch from whoever seems to lead.
+    /// Moves into this broker's rack and reads there next, as if a leader had sent it there long ago.
+    pub fn prefer(&mut self, broker: BrokerId) {
+        (self.rack, self.preferred) = (self.sim.rack_name(broker), Some(self.sim.connect(broker)));
+    }
+
+    pub fn preferred(&self) -> Option<BrokerId> {
+        self.preferred.as_ref().map(|connection| connection.broker)
+    }
+
+    /// One fetch from its preferred replica, or else from whoever seems to lead.
     pub async fn poll(&mut self) {
         match self.fetch().await {
             Err(Trouble::Refused(ResponseError::OffsetOutOfRange)) => {
@@ -185,6 +212,7 @@ impl Consumer {
                 self.position = self.position.max(self.start().await);
                 self.sim.world().tally.add("clients: readers overtaken by deletion", 1);
             }
+            Err(_) if self.preferred.is_some() => self.preferred = None,
             fetched => _ = self.note(fetched),
         }
     }
@@ -225,11 +253,22 @@ impl Consumer {
 
     async fn fetch(&mut self) -> Result<(), Trouble> {
         let (partition, from) = (&self.partition, self.position);
-        let connection = self.route.connection().await;
+        let connection = match &mut self.preferred {
+            Some(preferred) => preferred,
+            None => self.route.connection().await,
+        };
+        let followed = self.sim.followed_at(connection.broker, partition);
+        let known = self.sim.world().checks.ledger.end(partition);
         let buried = self.sim.world().checks.ledger.buried(partition);
         let purged = self.sim.world().checks.ledger.purged(partition);
-        let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
+        let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait, &self.rack).await?;
         let broker = connection.broker;
+        if answer.preferred_read_replica.0 >= 0 {
+            self.preferred = Some(self.sim.connect(BrokerId(answer.preferred_read_replica.0)));
+        }
+        if let Some(state) = followed.filter(|it| self.sim.followed_at(broker, partition).as_ref() == Some(it)) {
+            self.check_follower(broker, &state, known, &answer);
+        }
         self.position = self.sim.take_records(broker, partition, from, &answer);
         let world = &mut *self.sim.world();
         let checks = &world.checks;
@@ -254,6 +293,23 @@ impl Consumer {
         checks.ledger.note_told_start(partition, answer.log_start_offset, checks.may_have_lost);
         Ok(())
     }
+
+    /// When the fetch was sent, clients knew that the partition reached as far as `known`.
+    fn check_follower(&self, broker: BrokerId, state: &Partition, known: Offset, answer: &PartitionData) {
+        let (partition, world) = (&self.partition, &mut *self.sim.world());
+        if answer.records.as_ref().is_some_and(|records| !records.is_empty()) {
+            if state.replica(broker).is_none_or(|it| it.standing != Standing::Trusted) {
+                broken!(Durability, "broker {broker} serves {partition}, and knows that it is not trusted");
+            }
+            world.tally.add("clients: fetches that a follower served", 1);
+        } else if (0..known).contains(&answer.high_watermark)
+            && !world.checks.ledger.is_closed(partition)
+            && !world.checks.may_have_lost
+        {
+            let end = answer.high_watermark;
+            broken!(Offsets, "follower {broker} says that {partition} ends at {end}, but it had reached {known}");
+        }
+    }
 }
 
 async fn fetch(
@@ -262,6 +318,7 @@ async fn fetch(
     from: Offset,
     max_bytes: i32,
     max_wait: Duration,
+    rack: &str,
 ) -> Result<PartitionData, Trouble> {
     let wanted = FetchPartition::default()
         .with_partition(partition.index)
@@ -271,6 +328,7 @@ async fn fetch(
     let request = FetchRequest::default()
         .with_max_wait_ms(max_wait.as_millis() as i32)
         .with_min_bytes(1)
+        .with_rack_id(rack.to_owned().into())
         .with_topics(vec![topic]);
     let mut answer = connection.call(&request, 12, max_wait + PATIENCE).await?;
     outcome(answer.error_code)?;

@@ -17,6 +17,7 @@ mod deletion;
 mod droughts;
 mod floating;
 mod floods;
+mod follower_reads;
 mod full_disks;
 mod going_on;
 mod histories;
