@@ -30,7 +30,9 @@ pub struct Follower {
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
     /// How far the leader has asked us to compact in this session.
-    asked_clean: Offset,
+    pub asked_clean: Offset,
+    /// The high watermark that consumers were last told of, if any has read here in this session.
+    pub readers_know: Option<Offset>,
 }
 
 impl Follower {
@@ -48,6 +50,7 @@ impl Follower {
             was_outdated: false,
             is_beyond_mending: false,
             asked_clean: 0,
+            readers_know: None,
         };
         follower.open_session(cx);
         follower
@@ -96,7 +99,8 @@ impl Follower {
         cx.attempts = cx.attempts.wrapping_add(1);
         (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
-        self.showing_from = None;
+        self.wake_readers(cx);
+        (self.showing_from, self.readers_know) = (None, None);
     }
 
     fn ask_for_batches(&self, cx: &mut Context) {
@@ -160,6 +164,10 @@ impl Follower {
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
+            FromLeader::Readable(high_watermark) if self.has_begun() => {
+                return cx.store.commit(id, high_watermark);
+            }
+            FromLeader::Readable(_) => return,
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),

@@ -111,6 +111,7 @@ impl Replicas {
                     match self.roles.get_mut(&session.partition) {
                         Some(Role::Follower(follower)) if follower.is_in(from, session) => {
                             follower.append(cx, batch, high_watermark)?;
+                            follower.tell_readers_of_commit(cx);
                         }
                         _ => _ = self.refuse_if_ended(from, session.partition, session.epoch),
                     }
@@ -120,7 +121,8 @@ impl Replicas {
                     if let Some(Role::Follower(follower)) = self.roles.get_mut(&session.partition)
                         && follower.is_in(from, session)
                     {
-                        follower.handle(cx, said)
+                        follower.handle(cx, said);
+                        follower.tell_readers_of_commit(cx);
                     }
                 }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),

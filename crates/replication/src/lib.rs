@@ -20,6 +20,7 @@ mod deleted_topics;
 mod expiry;
 mod fingerprints;
 mod follower;
+mod follower_reads;
 mod frames;
 mod inbox;
 mod inquiry;

@@ -137,6 +137,8 @@ pub enum FromFollower {
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
+    /// Consumers read here, so tell me of each commit at once.
+    HasReaders,
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -181,6 +183,8 @@ pub enum FromLeader {
     Discard,
     /// The high watermark has risen. Acknowledgements wait until you have synced it.
     Committed(Offset),
+    /// The same, for your readers alone. Nothing waits for it.
+    Readable(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
     /// This much of the log is to go. It is also said in a session that carries no batches.

@@ -98,7 +98,11 @@ impl Replicas {
     }
 
     fn query_for(&self, Read { reader, id, from, isolation, pick }: Read) -> Result<Query, Refusal> {
-        let end = Offsets::of(self.leading(id)?.log).end_for(isolation);
+        let log = match self.roles.get(&id) {
+            Some(Role::Follower(follower)) if follower.readers_know.is_some() => self.cx.log(id),
+            _ => self.leading(id)?.log,
+        };
+        let end = Offsets::of(log).end_for(isolation);
         Ok(Query { reader, id, offsets: from..end, pick })
     }
 }

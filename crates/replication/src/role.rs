@@ -87,8 +87,10 @@ impl Role {
     }
 
     pub fn end(self, cx: &mut Context) {
-        if let Self::Leader(leader) = self {
-            leader.step_down(cx);
+        match self {
+            Self::Leader(leader) => leader.step_down(cx),
+            Self::Follower(follower) => follower.wake_readers(cx),
+            _ => {}
         }
     }
 }
@@ -199,6 +201,9 @@ impl Replicas {
         }
         self.plan_verification(id, partition);
         let cx = &mut self.cx;
+        if let Some(Role::Follower(follower)) = self.roles.get(&id) {
+            follower.wake_readers(cx);
+        }
         if let Role::Leader(leader) =
             self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
         {

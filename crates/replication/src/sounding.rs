@@ -20,6 +20,7 @@ impl Replicas {
     /// To be called about twice a second.
     pub fn sound(&mut self, now: Now) {
         self.set_time(now);
+        self.sound_leaders_of_readers();
         let cx = &mut self.cx;
         cx.store.probe();
         if now.at - self.sounded_at >= EVERY {

@@ -50,6 +50,7 @@ pub struct Settings {
     pub longest_gathering: Duration,
     pub longest_congested_gathering: Duration,
     pub shed_load: bool,
+    pub fetch_from_followers: bool,
     pub scatter_width: u32,
     pub producer_state_bytes: u64,
 }
@@ -89,6 +90,7 @@ impl Default for Settings {
             longest_gathering: Duration::from_millis(1),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
+            fetch_from_followers: true,
             scatter_width: 20,
             producer_state_bytes: 256 << 20,
         }
@@ -397,6 +399,13 @@ impl Settings {
             default: "false",
             doc: "When writes wait far longer than usual, hold the heaviest producers back, at a cost in throughput.",
             set: |settings, value| boolean(value).map(|on| settings.shed_load = on),
+        },
+        ConfigKey {
+            name: "follower.fetching.enable",
+            kind: Boolean,
+            default: "true",
+            doc: "Let a consumer that sets client.rack read from an in-sync follower in that rack.",
+            set: |settings, value| boolean(value).map(|on| settings.fetch_from_followers = on),
         },
         ConfigKey {
             name: "gather.congested.max.us",

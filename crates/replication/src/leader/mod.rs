@@ -13,6 +13,7 @@ mod in_sync;
 mod matching;
 mod overhang;
 mod progress;
+mod readers;
 mod retries;
 mod sessions;
 mod settled_start;
@@ -305,6 +306,7 @@ impl Leader {
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
+        self.tell_followers_with_readers(cx, high_watermark);
         cx.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, high_watermark));
         cx.notices.push_back(Notice::Readable(self.id));

@@ -45,6 +45,10 @@ impl Leader {
             FromFollower::Promised(before) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before))
             }
+            FromFollower::HasReaders => {
+                follower.readers_in = Some(session);
+                self.tell_followers_with_readers(cx, log.committed());
+            }
             FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
             FromFollower::Follow(position, shown) => {
                 follower.open_at(session, position, log);

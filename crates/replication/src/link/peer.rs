@@ -65,6 +65,8 @@ pub struct Link {
     pub credited: u64,
     pub backlog: Backlog,
     pub answer_times: AnswerTimes,
+    /// Consumers have read one of our copies of the peer's logs.
+    pub has_readers: bool,
     /// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
     pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
@@ -211,6 +213,7 @@ impl Peer {
             credited: 0,
             backlog,
             answer_times,
+            has_readers: false,
             early,
         });
     }

@@ -42,7 +42,16 @@ impl Sim {
     pub fn consumer(&self, partition: &TopicPartition) -> Consumer {
         let (sim, partition, route) = (self.clone(), partition.clone(), Route::new(self, partition));
         let (rack, preferred) = Default::default();
-        Consumer { position: 0, max_bytes: 1 << 20, max_wait: ms(500), rack, preferred, sim, partition, route }
+        Consumer {
+            position: 0,
+            max_bytes: 1 << 20,
+            max_wait: ms(500),
+            rack,
+            preferred,
+            sim,
+            partition,
+            route,
+        }
     }
 
     /// The latest offset, which can be no lower than any that a client had seen when it asked.
@@ -266,7 +275,9 @@ impl Consumer {
         if answer.preferred_read_replica.0 >= 0 {
             self.preferred = Some(self.sim.connect(BrokerId(answer.preferred_read_replica.0)));
         }
-        if let Some(state) = followed.filter(|it| self.sim.followed_at(broker, partition).as_ref() == Some(it)) {
+        if let Some(state) =
+            followed.filter(|it| self.sim.followed_at(broker, partition).as_ref() == Some(it))
+        {
             self.check_follower(broker, &state, known, &answer);
         }
         self.position = self.sim.take_records(broker, partition, from, &answer);
@@ -307,7 +318,10 @@ impl Consumer {
             && !world.checks.may_have_lost
         {
             let end = answer.high_watermark;
-            broken!(Offsets, "follower {broker} says that {partition} ends at {end}, but it had reached {known}");
+            broken!(
+                Offsets,
+                "follower {broker} says that {partition} ends at {end}, but it had reached {known}"
+            );
         }
     }
 }

@@ -3,14 +3,16 @@
 use std::mem;
 use std::task::Poll;
 
-use shoal_base::{Batches, Moment, Now, Offset, PartitionId};
+use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
 use super::budget::Budget;
-use super::{Place, Watch};
+use super::racks::Whereabouts;
+use super::{Context, Place, Watch};
+use crate::connections::Responder;
 use crate::data::leadership::{leading_in, pass_barrier};
 use crate::failure::code_of;
 use crate::security::Rights;
@@ -54,6 +56,7 @@ impl Bounds {
 pub(super) struct Part {
     pub cursor: usize,
     pub error: Option<ErrorCode>,
+    pub preferred_replica: Option<BrokerId>,
     pub bounds: Bounds,
     /// Only the last can be one that compaction has emptied. It then brings the consumer to the end of a gap.
     pub batches: Vec<Batches>,
@@ -78,6 +81,7 @@ impl Part {
         Self {
             cursor,
             error: None,
+            preferred_replica: None,
             bounds: Bounds::UNKNOWN,
             batches: Vec::new(),
             bytes: 0,
@@ -90,6 +94,11 @@ impl Part {
     /// Whether it has no records, only because they are still on their way from the disk.
     pub fn is_loading(&self) -> bool {
         self.expecting == Some(Expecting::ColdRead) && !self.has_records()
+    }
+
+    /// Whether it tells the consumer something in place of records.
+    pub fn is_answered(&self) -> bool {
+        self.error.is_some() || self.preferred_replica.is_some()
     }
 
     pub fn has_records(&self) -> bool {
@@ -122,6 +131,7 @@ pub(super) struct Terms {
     pub is_throttled: bool,
     /// Whether it may ask the disk for more than it has already.
     pub may_load: bool,
+    pub whereabouts: Whereabouts,
     pub arrival: Arrival,
 }
 
@@ -138,7 +148,8 @@ pub(super) enum Progress {
     Unconfirmed {
         until: Moment,
     },
-    Failed,
+    /// With an error, or with another replica to ask.
+    Answered,
 }
 
 impl Cursor {
@@ -178,37 +189,46 @@ impl Cursor {
     }
 
     /// If it has records to read and has yet to pass the read barrier, how long that may take.
-    pub fn awaits_barrier(
-        &mut self,
-        now: Now,
-        replicas: &mut Replicas,
-        watch: &mut Watch,
-        arrival: Arrival,
-    ) -> Option<Moment> {
-        let id = self.id.or_else(|| self.locate(replicas, watch).ok())?;
-        replicas.leading(id).ok().filter(|leading| self.offset < leading.high_watermark)?;
-        pass_barrier(now, replicas, id, arrival, Claim::Presence).ok()?
+    pub fn awaits_barrier(&mut self, cx: &mut Context<'_>, terms: &Terms) -> Option<Moment> {
+        let id = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())?;
+        let log = match cx.replicas.leading(id) {
+            Err(_) if matches!(terms.whereabouts, Whereabouts::Here) => {
+                cx.replicas.read_as_follower(cx.now, id, self.offset)?
+            }
+            leading => leading.ok()?.log,
+        };
+        if log.committed() <= self.offset {
+            return None;
+        }
+        pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence).ok()?
+    }
+
+    pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
+        if matches!(terms.whereabouts, Whereabouts::Here)
+            && let Some(id) = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())
+            && cx.replicas.read_as_follower(cx.now, id, self.offset).is_some()
+        {
+            cx.replicas.pass_barrier(cx.now, id, terms.arrival, Claim::Presence);
+        }
     }
 
     pub fn gather(
         &mut self,
-        now: Now,
-        replicas: &mut Replicas,
-        rights: &Rights,
-        watch: &mut Watch,
+        cx: &mut Context<'_>,
+        to: &Responder,
         part: &mut Part,
         terms: &mut Terms,
     ) -> Progress {
         self.is_read_ahead |= part.expecting == Some(Expecting::ColdRead);
         (part.error, part.expecting) = (None, None);
         // Asked each time, since a session outlives any change to the ACLs.
-        let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
-        allowed.and_then(|()| self.try_gather(now, replicas, watch, part, terms)).unwrap_or_else(|error| {
+        let allowed = to.rights.on_topic_key(cx.replicas.image(), Operation::Read, &self.topic);
+        allowed.and_then(|()| self.try_gather(cx, to, part, terms)).unwrap_or_else(|error| {
             part.fail(error, &mut terms.budget);
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
-                _ => Progress::Failed,
+                _ => Progress::Answered,
             }
         })
     }
@@ -228,14 +248,47 @@ impl Cursor {
 
     fn try_gather(
         &mut self,
-        now: Now,
-        replicas: &mut Replicas,
-        watch: &mut Watch,
+        cx: &mut Context<'_>,
+        to: &Responder,
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
-        let id = self.locate(replicas, watch)?;
-        let leading = leading_in(replicas, id, self.epoch)?;
+        let id = self.locate(cx.replicas, cx.watch)?;
+        let offsets = match leading_in(cx.replicas, id, self.epoch).err() {
+            None => self.examine_as_leader(cx, id, part, terms.arrival)?,
+            Some(ErrorCode::NotLeaderOrFollower) if matches!(terms.whereabouts, Whereabouts::Here) => {
+                self.examine_as_follower(cx, id, part, terms.arrival)?
+            }
+            Some(error) => return Err(error),
+        };
+        if let Whereabouts::Rack(rack) = &terms.whereabouts
+            && part.batches.is_empty()
+            && part.expecting.is_none()
+            && part.preferred_replica.is_none()
+        {
+            part.preferred_replica = cx.racks.choose(cx.now.at, cx.replicas, to, rack, (id, self.offset));
+        }
+        if part.preferred_replica.is_some() {
+            return Ok(Progress::Answered);
+        }
+        if self.offset < offsets.high_watermark
+            && let Some(until) = pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence)?
+        {
+            return Ok(Progress::Unconfirmed { until });
+        }
+        self.read(id, offsets.end_for(terms.isolation), cx.replicas, part, terms)
+    }
+
+    /// Judges the consumer's offset, and sets the bounds that it is told.
+    fn examine_as_leader(
+        &self,
+        cx: &mut Context<'_>,
+        id: PartitionId,
+        part: &mut Part,
+        arrival: Arrival,
+    ) -> Result<Offsets, ErrorCode> {
+        let (now, replicas) = (cx.now, &mut *cx.replicas);
+        let leading = replicas.leading(id).map_err(code_of)?;
         let (offsets, end) = (Offsets::of(leading.log), leading.log.end());
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         let must_compact_first = leading.log.must_compact_first(self.offset);
@@ -252,17 +305,34 @@ impl Cursor {
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         if self.offset > end {
-            pass_barrier(now, replicas, id, terms.arrival, Claim::Absence)?
-                .ok_or(ErrorCode::OffsetOutOfRange)?;
+            pass_barrier(now, replicas, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
-            return Ok(Progress::Waiting);
         }
-        if self.offset < high_watermark
-            && let Some(until) = pass_barrier(now, replicas, id, terms.arrival, Claim::Presence)?
-        {
-            return Ok(Progress::Unconfirmed { until });
+        Ok(offsets)
+    }
+
+    /// Only a leader knows that a start is settled, or that an offset is out of range.
+    fn examine_as_follower(
+        &self,
+        cx: &mut Context<'_>,
+        id: PartitionId,
+        part: &mut Part,
+        arrival: Arrival,
+    ) -> Result<Offsets, ErrorCode> {
+        let log =
+            cx.replicas.read_as_follower(cx.now, id, self.offset).ok_or(ErrorCode::NotLeaderOrFollower)?;
+        let (offsets, end) = (Offsets::of(log), log.end());
+        let Offsets { start, last_stable, high_watermark, .. } = offsets;
+        part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
+        if self.offset >= high_watermark {
+            let wait = pass_barrier(cx.now, cx.replicas, id, arrival, Claim::Absence)?;
+            part.expecting = wait.map(|_| Expecting::Confirmation);
+            // Past the barrier it holds every acknowledged record, but may not have heard that of the last.
+            if wait.is_some() || high_watermark < end {
+                part.bounds = part.bounds.without_end();
+            }
         }
-        self.read(id, offsets.end_for(terms.isolation), replicas, part, terms)
+        Ok(offsets)
     }
 
     /// Topics may be deleted, and their names used again, while a session lasts.

@@ -10,6 +10,7 @@ mod budget;
 mod cursor;
 mod kafka_go;
 mod nudge;
+mod racks;
 mod response;
 mod session;
 mod short_polls;
@@ -28,6 +29,7 @@ use shoal_wire::messages::{FetchRequest, FetchResponse};
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
 use self::nudge::Nudges;
+use self::racks::Racks;
 use self::session::{Poll, Session, cursor_bytes};
 use self::short_polls::ShortPolls;
 use super::isolation_of;
@@ -58,6 +60,14 @@ type Place = (ConnectionId, usize);
 /// The way from a notice back to the cursors that it concerns.
 type Watch = BTreeSet<(PartitionId, Place)>;
 
+/// What all cursors work with.
+struct Context<'a> {
+    now: Now,
+    replicas: &'a mut Replicas,
+    watch: &'a mut Watch,
+    racks: &'a mut Racks,
+}
+
 pub(crate) struct Fetches {
     sessions: FxHashMap<ConnectionId, Session>,
     /// The sum of [`Session::kept_bytes`].
@@ -74,6 +84,7 @@ pub(crate) struct Fetches {
     behind_since: Option<Moment>,
     alarms: Alarms,
     nudges: Nudges,
+    racks: Racks,
     short_polls: ShortPolls,
 }
 
@@ -81,6 +92,7 @@ impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
         fetches.large_responses.forget(connection);
+        let whereabouts = fetches.racks.locate(now.at, replicas, &self.rack_id);
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
         match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
@@ -93,6 +105,7 @@ impl Handler for FetchRequest {
                     isolation: isolation_of(self.isolation_level),
                     is_throttled: false,
                     may_load: true,
+                    whereabouts,
                     arrival: replicas.note_arrival(),
                 };
                 let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
@@ -140,6 +153,7 @@ impl Fetches {
             behind_since: None,
             alarms: Alarms::default(),
             nudges: Nudges::default(),
+            racks: Racks::default(),
             short_polls: ShortPolls::default(),
         }
     }
@@ -268,9 +282,12 @@ impl Fetches {
             Some(throttle) => connections.throttles.charge(now.at, &throttle, bytes),
             None => Duration::ZERO,
         };
-        let Some((to, frame)) =
-            session.attempt(now, may_hold, replicas, &mut self.watch, &mut self.alarms, charge)
-        else {
+        let Some((to, frame)) = session.attempt(
+            &mut Context { now, replicas, watch: &mut self.watch, racks: &mut self.racks },
+            may_hold,
+            &mut self.alarms,
+            charge,
+        ) else {
             self.gathered_bytes += session.gathered_bytes();
             return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
         };

@@ -55,7 +55,7 @@ fn write_part(writer: &mut Writer, index: i32, part: &Part) {
     }
     writer.length(0); // aborted transactions
     if writer.version() >= 11 {
-        writer.i32(-1); // no other replica is better to read from
+        writer.i32(part.preferred_replica.map_or(-1, |it| it.0));
     }
     writer.length(part.batches.iter().map(|batch| batch.len()).sum());
     part.batches.iter().for_each(|batch| writer.share(batch.bytes()));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Account, Frame, Moment, Now, mark};
+use shoal_base::{Account, Frame, Moment, mark};
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
@@ -12,7 +12,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
-use super::{NO_SESSION, Watch, response, successor};
+use super::{Context, NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
@@ -247,31 +247,31 @@ impl Session {
     /// waiting with more than `may_hold` bytes of records. `charge` gives the throttle time for a response's records.
     pub fn attempt(
         &mut self,
-        now: Now,
+        cx: &mut Context<'_>,
         may_hold: usize,
-        replicas: &mut Replicas,
-        watch: &mut Watch,
         alarms: &mut Alarms,
         charge: impl FnOnce(usize) -> Duration,
     ) -> Option<(Responder, Frame)> {
-        let poll = self.poll.as_mut()?;
+        let (now, poll) = (cx.now, self.poll.as_mut()?);
         if now.at < poll.rests_until {
+            // No write lets a follower pass the barrier, so it asks meanwhile.
+            if poll.alarm.is_none() {
+                self.marked.iter().for_each(|&key| self.cursors[key].ask_if_following(cx, &poll.terms));
+            }
             mark!("api: a trickle of records rests");
             poll.set_alarm(Some(poll.rests_until), alarms);
             return None;
         }
         // All wait, or a slow consumer would only ever get the partitions that writes let pass.
-        let arrival = poll.terms.arrival;
         let unchecked = self.marked.range(self.marked.len() - self.unchecked..);
-        let waits =
-            unchecked.filter_map(|&key| self.cursors[key].awaits_barrier(now, replicas, watch, arrival));
-        let held_until = waits.max().or_else(|| self.gather(now, replicas, watch));
+        let waits = unchecked.filter_map(|&key| self.cursors[key].awaits_barrier(cx, &poll.terms));
+        let held_until = waits.max().or_else(|| self.gather(cx));
         let poll = self.poll.as_mut()?;
         poll.is_held_up = held_until.is_some();
         if poll.is_held_up {
             mark!("api: records wait for another partition's cold read", if poll.terms.budget.bytes > 0);
             poll.set_alarm(held_until, alarms);
-            self.read_ahead(now.at, replicas);
+            self.read_ahead(now.at, cx.replicas);
             return None;
         }
         poll.urgent |= poll.terms.budget.bytes > may_hold;
@@ -289,7 +289,7 @@ impl Session {
         let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
             self.cursors[part.cursor].withhold_unless_allowed(
-                replicas.image(),
+                cx.replicas.image(),
                 &poll.to.rights,
                 part,
                 &mut poll.terms.budget,
@@ -297,14 +297,14 @@ impl Session {
         }
         self.trickled_at =
             (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now.at);
-        let frame = self.respond(&poll, charge(poll.terms.budget.bytes), replicas);
+        let frame = self.respond(&poll, charge(poll.terms.budget.bytes), cx.replicas);
         Some((poll.to, frame))
     }
 
     /// Takes the marked cursors in their order, so that the first with records is sure of room. If one waits for the
     /// disk, returns until when those behind it wait too.
-    fn gather(&mut self, now: Now, replicas: &mut Replicas, watch: &mut Watch) -> Option<Moment> {
-        let poll = self.poll.as_mut()?;
+    fn gather(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let (now, poll) = (cx.now, self.poll.as_mut()?);
         self.unchecked = 0;
         while let Some(&key) = self.marked.front() {
             let cursor = &mut self.cursors[key];
@@ -314,7 +314,7 @@ impl Session {
             });
             let part = &mut self.parts[position];
             poll.terms.may_load = poll.may_load(now.at);
-            let progress = cursor.gather(now, replicas, &poll.to.rights, watch, part, &mut poll.terms);
+            let progress = cursor.gather(cx, &poll.to, part, &mut poll.terms);
             if let Progress::Unconfirmed { until } = progress {
                 return Some(until);
             }
@@ -392,13 +392,15 @@ impl Session {
         let only_throttles = poll.terms.is_throttled
             && throttle_time.as_millis() > 0
             && !poll.wants_only_records
-            && parts.iter().all(|part| part.error.is_none());
+            && parts.iter().all(|part| !part.is_answered());
         parts.retain_mut(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
             // No records below a high watermark means that compaction took them, and some clients then skip ahead.
             let is_put_off = cursor.is_put_off(part) && (!is_filled_by_others || part.expecting.is_some());
-            if only_throttles || is_put_off && poll.incremental {
+            let spoke = part.is_answered()
+                || !part.batches.is_empty() && (part.has_records() || !poll.wants_only_records);
+            if only_throttles || is_put_off && poll.incremental && !spoke {
                 return false;
             }
             if is_put_off {
@@ -409,7 +411,6 @@ impl Session {
             }
             let moved = mem::replace(&mut cursor.told, part.bounds) != part.bounds;
             // Unless the client moves on, it is owed the same records or error again.
-            let spoke = part.error.is_some() || !part.batches.is_empty();
             if spoke {
                 self.mark(part.cursor);
             }

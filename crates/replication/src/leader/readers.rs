@@ -1,0 +1,35 @@
+//! The leader's part in [reads at followers](crate::follower_reads).
+
+use shoal_base::{BrokerId, Offset};
+use shoal_metadata::{Standing, Task};
+
+use super::Leader;
+use super::progress::{Feed, Progress};
+use crate::context::Context;
+use crate::message::{FromLeader, Message};
+use crate::patience::SLOW;
+
+impl Leader {
+    pub fn followers_for_readers(&self, cx: &mut Context) -> Vec<BrokerId> {
+        let is_fit = |it: &&Progress| {
+            it.standing == Standing::Trusted
+                && cx.may(it.broker, Task::StayInSync)
+                && matches!(it.feed, Feed::Streaming { .. })
+                && !it.is_damaged
+                && it.durability.lag(&cx.clock) < Some(SLOW)
+                && cx.links.peer(it.broker).is_some_and(|peer| peer.link.is_some())
+        };
+        self.followers.iter().filter(is_fit).map(|it| it.broker).collect()
+    }
+
+    pub(super) fn tell_followers_with_readers(&self, cx: &mut Context, high_watermark: Offset) {
+        for follower in &self.followers {
+            if let Some(session) = follower.readers_in.filter(|&it| follower.was_sent(it, high_watermark)) {
+                cx.links.send(
+                    follower.broker,
+                    &Message::ToFollower(session, FromLeader::Readable(high_watermark)),
+                );
+            }
+        }
+    }
+}
