@@ -3,6 +3,7 @@
 import time
 from array import array
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from statistics import median
 
 from backlogs.session import Client, Json, Session, spread
@@ -70,40 +71,69 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
             yield {"client": kind} | alone[kind] | {"beside_writers_mb_s": timed(client, live)["mb_s"]} | live()
 
 
+class Tailing:
+    """A writer of records that bear their time, and consumers at the end of its topic."""
+
+    def __init__(self, session: Session, replicas: list[list[int]]) -> None:
+        session.create({"new": replicas})
+        session.part_zones()
+        self.session, self.writer = session, session.client("java")
+        self.runs: list[Json] = []
+        stamped: Json = {"bytes": 1000, "stamped": True, "settings": {"linger.ms": 0}}
+        session.write("new", self.writer, "begin_writing", rate=session.row.size, **stamped)
+
+    def read(self, client: Client, seconds: int, rack: str) -> Json:
+        call = {"partitions": self.session.row.partitions, "seconds": seconds, "settings": {"client.rack": rack}}
+        run = client("tail", topic="new", **call)
+        self.runs.append(run)
+        return run
+
+    def check(self) -> None:
+        self.writer("end_writing")
+        folder = self.session.cluster.folder / "ledgers"
+        ledgers = [array("I", (folder / f"new-{it}").read_bytes()) for it in range(self.session.row.partitions)]
+        for run in self.runs:
+            due: dict[int, int] = {}
+            for partition, offset, checksum, _ in run["records"]:
+                assert offset == due.get(partition, offset) and ledgers[partition][offset] == checksum
+                due[partition] = offset + 1
+            assert len(due) == len(ledgers)
+
+
 def in_rack(session: Session) -> Iterator[Json]:
     """Clients are next to every broker here, so a consumer saves no time by staying in its rack."""
-    session.create({"new": spread(session.row.partitions)})
-    session.part_zones()
-    writer, home = session.client("java"), session.brokers[1]
-    stamped: Json = {"bytes": 1000, "stamped": True, "settings": {"linger.ms": 0}}
-    session.write("new", writer, "begin_writing", rate=session.row.size, **stamped)
-
-    def tail(client: Client, seconds: int, rack: str) -> Json:
-        settings = {"client.rack": rack}
-        return client("tail", topic="new", partitions=session.row.partitions, seconds=seconds, settings=settings)
-
-    runs = {}
-    for kind in session.row.clients:
-        client = session.client(kind)
-        tail(client, 10 if session.is_kafka else 4, f"rack{home.rack}")
-        runs[kind] = tail(client, 8, ""), tail(client, 8, f"rack{home.rack}")
-    writer("end_writing")
-    folder = session.cluster.folder / "ledgers"
-    ledgers = [array("I", (folder / f"new-{it}").read_bytes()) for it in range(session.row.partitions)]
 
     def ages(name: str, run: Json) -> Json:
-        due: dict[int, int] = {}
-        for partition, offset, checksum, _ in run["records"]:
-            assert offset == due.get(partition, offset) and ledgers[partition][offset] == checksum
-            due[partition] = offset + 1
-        assert len(due) == len(ledgers)
         # The first quarter includes finding the brokers.
         ms = sorted(age for *_, age in run["records"][len(run["records"]) // 4 :])
         return {f"{name}_p50_ms": ms[len(ms) // 2], f"{name}_p99_ms": ms[len(ms) * 99 // 100]}
 
-    for kind, (anywhere, local) in runs.items():
-        percent = 100 * local["bytes"].get(str(home.node), 0) / sum(local["bytes"].values())
+    tailing = Tailing(session, spread(session.row.partitions))
+    for kind in session.row.clients:
+        client = session.client(kind)
+        tailing.read(client, 10 if session.is_kafka else 4, "rack1")
+        anywhere, local = tailing.read(client, 8, ""), tailing.read(client, 8, "rack1")
+        percent = 100 * local["bytes"].get("1", 0) / sum(local["bytes"].values())
         yield {"client": kind, "percent_in_rack": percent} | ages("leader", anywhere) | ages("rack", local)
+    tailing.check()
+
+
+def rack_fails(session: Session) -> Iterator[Json]:
+    """The broker in the consumers' rack leads nothing, so only they are held up for long."""
+    tailing = Tailing(session, [[0, 1, 2]] * session.row.partitions)
+    clients = {kind: session.client(kind) for kind in session.row.clients}
+    for fault, seconds in {"stop": 15, "kill": 15, "isolate": 15, "power": 80}.items():
+        session.expect("all copies", session.in_sync)
+        with ThreadPoolExecutor() as pool:
+            begun = {kind: pool.submit(tailing.read, it, 3 + seconds, "rack1") for kind, it in clients.items()}
+            time.sleep(3)
+            with getattr(session.cluster, fault)([session.brokers[1]]):
+                runs = {kind: it.result() for kind, it in begun.items()}
+        for kind, run in runs.items():
+            has_resumed = len(run["records"]) > 0.8 * (3 + seconds) * session.row.size
+            longest_s = max(age for *_, age in run["records"]) / 1000 if has_resumed else float("inf")
+            yield {"client": kind, "fault": fault, "longest_wait_s": longest_s}
+    tailing.check()
 
 
 def by_time(session: Session) -> Iterator[Json]:

@@ -11,6 +11,7 @@ ROWS = {
     "behind-20": Row("the same with 20 partitions", reading.behind, 200, 20, ms=2),
     "behind-far": Row("one partition, and a follower 40 ms away", reading.behind, 200, ms=2, far_ms=40),
     "in-rack": Row("a consumer that names its rack tails 1,000 records a second", reading.in_rack, 1000, 30, ms=2),
+    "rack-fails": Row("its follower fails, under 100 records a second", reading.rack_fails, 100, 3),
     "by-time": Row("a time is looked up in 1,000 partitions of 200 MB", reading.by_time, 200, 1000, 20, ms=2),
     "rebuild": Row("a wiped broker gets 300 MB of one-record batches", moving.rebuild, 300, 12, 0),
     "rebuild-zones": Row("the same with zones 2 ms apart", moving.rebuild, 300, 12, 0, ms=2),

@@ -14,6 +14,7 @@ mod metadata;
 mod nudge;
 mod offsets;
 mod produce;
+mod racks;
 mod replay;
 mod requests;
 mod retries;

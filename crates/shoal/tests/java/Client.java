@@ -20,17 +20,17 @@ public class Client {
     public static void main(String[] args) throws Exception {
         bootstrap = args[0];
         if (args[1].equals("administer")) administer();
-        else stream(args[2], Path.of(args[3]));
+        else stream(args[2], Path.of(args[3]), args.length > 4 ? args[4] : "");
     }
 
     /** Writes and tails until some time after `stop` appears, then compares the two. */
-    static void stream(String topic, Path stop) throws Exception {
+    static void stream(String topic, Path stop, String rack) throws Exception {
         var producers = new LinkedHashMap<String, Producer<String, String>>();
         for (String codec : CODECS) {
             var settings = Map.<String, Object>of("bootstrap.servers", bootstrap, "enable.idempotence", true, "compression.type", codec);
             producers.put(codec, new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()));
         }
-        var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", bootstrap), new StringDeserializer(), new StringDeserializer());
+        var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", bootstrap, "client.rack", rack), new StringDeserializer(), new StringDeserializer());
         var partitions = consumer.partitionsFor(topic).stream().map(p -> new TopicPartition(topic, p.partition())).toList();
         consumer.assign(partitions);
         consumer.seekToBeginning(partitions);

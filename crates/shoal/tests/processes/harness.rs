@@ -92,6 +92,23 @@ impl Cluster {
         self.ask(async |client| client.end_offset(topic, 0).await).unwrap()
     }
 
+    /// A broker that follows the first partition, in a cluster of three.
+    pub fn a_follower(&self) -> u16 {
+        (self.view(0).unwrap().leaders().next().flatten().expect("a partition with a leader") + 1) % 3
+    }
+
+    /// Waits until this broker has sent consumers a hundred times as much as the others.
+    pub fn await_consumers_at(&self, broker: u16) {
+        let fetched_bytes = |broker| {
+            let url = format!("http://{}/metrics", self.layout().http_address(broker).unwrap());
+            let line = self.shell(&format!("curl -s --noproxy '*' {url} | grep ^shoal_fetched_bytes_total"));
+            line.split_whitespace().last().unwrap().parse::<u64>().unwrap()
+        };
+        eventually("reads in one rack", || {
+            100 * fetched_bytes(broker) > 99 * (0..self.layout().brokers).map(fetched_bytes).sum::<u64>()
+        });
+    }
+
     /// Kills the broker that leads the first partition, and waits until the others have taken over.
     pub fn kill_a_leader(&mut self) {
         let leader = self.view(0).unwrap().leaders().next().flatten().expect("a partition with a leader");

@@ -25,6 +25,20 @@ fn producers_of_every_codec_and_a_consumer_carry_on_when_a_leader_is_killed() {
 }
 
 #[test]
+fn a_consumer_reads_in_its_rack_and_carries_on_when_that_follower_is_killed() {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("trips", 1);
+    let (stop, follower) = (cluster.folder.join("stop"), cluster.a_follower());
+    let mut client =
+        java(&cluster, &["stream", "trips", stop.to_str().unwrap(), &cluster.layout().rack(follower)]);
+    client.prints("streaming");
+    cluster.await_consumers_at(follower);
+    cluster.kill(&[follower]);
+    std::fs::write(stop, "").unwrap();
+    client.succeeds();
+}
+
+#[test]
 fn the_admin_client_describes_the_cluster_and_creates_and_deletes_a_topic() {
     java(&Cluster::of(3), &["administer"]).succeeds();
 }

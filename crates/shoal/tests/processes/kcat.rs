@@ -29,6 +29,21 @@ fn every_codec_is_stored_as_sent_and_reads_back() {
 }
 
 #[test]
+fn a_consumer_reads_in_its_rack_and_carries_on_when_that_follower_is_killed() {
+    let (mut cluster, folder) = (Cluster::of(3), Folder::new());
+    cluster.create_topic("trips", 1);
+    let (kcat, follower) =
+        (Kcat { folder: &folder, bootstrap: cluster.bootstrap(), topic: "trips" }, cluster.a_follower());
+    kcat.produce(0..10_000, &[]);
+    let rack = format!("client.rack={}", cluster.layout().rack(follower));
+    let mut consumer = kcat.consumer(&["-E", "-c", "20000", "-X", &rack]);
+    cluster.await_consumers_at(follower);
+    cluster.kill(&[follower]);
+    kcat.produce(10_000..20_000, &["-E"]);
+    assert_read(&consumer.succeeds(), 0..20_000);
+}
+
+#[test]
 fn a_producer_and_a_consumer_carry_on_when_their_leader_is_killed() {
     let (mut cluster, folder) = (Cluster::of(3), Folder::new());
     cluster.create_topic("trips", 1);

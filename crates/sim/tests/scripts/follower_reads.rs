@@ -3,7 +3,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Consumer, Drive, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Consumer, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 
@@ -50,9 +50,10 @@ fn a_follower_that_has_missed_a_deletion_does_not_serve_the_record() {
         let mut consumer = reader_at(sim, &partition, C).await;
         sim.delay_metadata(C, secs(60));
         sim.delete_records(A, &partition, 1).await.unwrap();
+        assert_eq!(sim.log_of(C, &partition).unwrap().start, 0, "C has not heard");
         consumer.position = 0;
         consumer.poll().await;
-        assert_eq!((consumer.position, sim.log_of(C, &partition).unwrap().start), (0, 0));
+        assert_eq!(consumer.position, 0);
     });
 }
 
@@ -72,6 +73,57 @@ fn nor_does_one_whose_leader_has_missed_it_too() {
         consumer.position = 0;
         consumer.poll().await;
         assert_eq!((consumer.position, sim.log_of(C, &partition).unwrap().start), (0, 0));
+    });
+}
+
+/// A and C know of no other replica in sync, and agree with each other.
+#[test]
+fn nor_do_both_when_a_replica_that_was_only_proposed_has_come_to_lead() {
+    for reads_at in [A, C] {
+        apart(async move |sim| {
+            let (partition, _) = written(sim, "t", &[A, B, C]).await;
+            drop_follower(sim, &partition, B).await;
+            sim.cut(&[A], &[B]);
+            sim.start(B);
+            sim.sleep(secs(3)).await;
+            [A, C].into_iter().for_each(|broker| sim.delay_metadata(broker, secs(60)));
+            sim.mend(&[A], &[B]);
+            sim.expect(FAILOVER, "B is admitted", || standing(sim, &partition, B) == Standing::Trusted).await;
+            sim.isolate(&[A, C]);
+            sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+            sim.sleep(secs(2)).await;
+            sim.delete_records(B, &partition, 1).await.unwrap();
+            let mut consumer = sim.consumer(&partition);
+            consumer.prefer(reads_at);
+            consumer.poll().await;
+            assert_eq!((consumer.position, sim.log_of(reads_at, &partition).unwrap().start), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_has_yet_to_compact_serves_no_value_that_its_leader_has_removed() {
+    apart(async |sim| {
+        let config = [("cleanup.policy", "compact"), ("segment.ms", "200")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        sim.sleep(secs(1)).await;
+        sim.delay_jobs(C, JobKind::Segments, secs(2));
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        sim.sleep(secs(3)).await;
+        assert_eq!(standing(sim, &partition, C), Standing::Trusted);
+        for broker in [A, C] {
+            let mut consumer = sim.consumer(&partition);
+            consumer.max_bytes = 1;
+            consumer.prefer(broker);
+            consumer.poll().await;
+            assert!(consumer.position > 20 || sim.tally_of("clients: fetches that a follower served") == 0);
+        }
     });
 }
 

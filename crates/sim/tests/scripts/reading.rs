@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use shoal_sim::{JobKind, ms, secs};
+use shoal_sim::{BadLink, JobKind, ms, secs};
 
 use crate::cast::*;
 
@@ -34,4 +34,20 @@ fn sixteen_consumers_of_one_backlog_share_the_disk_evenly() {
         let mean = fetches.iter().sum::<i32>() / 16;
         assert!(mean > 10 && fetches.iter().all(|count| 10 * count >= 8 * mean), "{fetches:?}");
     });
+}
+
+#[test]
+fn a_consumer_that_is_behind_does_not_wait_for_a_far_follower_or_a_silent_one() {
+    for loss in [0.0, 1.0] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            while producer.write().await < 99 {}
+            let mut consumer = sim.consumer(&partition);
+            consumer.max_bytes = 1;
+            consumer.read_to(50).await;
+            assert_eq!(sim.tally_of("replication: an echo lets a read pass"), 0, "while all is well");
+            sim.set_uplink(C, BadLink { delay: ms(40), loss, bytes_per_second: None });
+            sim.within(50 * ms(5), "fifty fetches", consumer.read_to(100)).await;
+        });
+    }
 }
