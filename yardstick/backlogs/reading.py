@@ -132,7 +132,8 @@ def rack_fails(session: Session) -> Iterator[Json]:
         for kind, run in runs.items():
             has_resumed = len(run["records"]) > 0.8 * (3 + seconds) * session.row.size
             longest_s = max(age for *_, age in run["records"]) / 1000 if has_resumed else float("inf")
-            yield {"client": kind, "fault": fault, "longest_wait_s": longest_s}
+            kb_in_rack = run["bytes"].get("1", 0) // 1000
+            yield {"client": kind, "fault": fault, "kb_in_rack": kb_in_rack, "longest_wait_s": longest_s}
     tailing.check()
 
 

@@ -12,6 +12,7 @@ use shoal_client::{Target, check};
 use shoal_local::Process;
 use shoal_records::Codec;
 
+use crate::foreign;
 use crate::harness::{Cluster, Expect, Folder, eventually};
 
 #[test]
@@ -30,16 +31,36 @@ fn every_codec_is_stored_as_sent_and_reads_back() {
 
 #[test]
 fn a_consumer_reads_in_its_rack_and_carries_on_when_that_follower_is_killed() {
+    read_at_a_follower_that_is_killed(false, |kcat, rack| {
+        let mut python = Command::new("python3");
+        python
+            .env("PYTHONPATH", foreign::fetched("python-client"))
+            .arg(foreign::source("clients/python/in_rack.py"));
+        kcat.folder.start("consumer", python.args([&kcat.bootstrap, kcat.topic, rack, "20000"]))
+    });
+}
+
+/// Its old librdkafka stays with a dead follower for five minutes: see `journal/follower-reads.md`.
+#[test]
+fn kcat_reads_in_its_rack_and_carries_on_when_that_follower_restarts() {
+    read_at_a_follower_that_is_killed(true, |kcat, rack| {
+        kcat.consumer(&["-E", "-c", "20000", "-X", &format!("client.rack={rack}")])
+    });
+}
+
+fn read_at_a_follower_that_is_killed(returns: bool, consume: fn(&Kcat, &str) -> Process) {
     let (mut cluster, folder) = (Cluster::of(3), Folder::new());
     cluster.create_topic("trips", 1);
     let (kcat, follower) =
         (Kcat { folder: &folder, bootstrap: cluster.bootstrap(), topic: "trips" }, cluster.a_follower());
     kcat.produce(0..10_000, &[]);
-    let rack = format!("client.rack={}", cluster.layout().rack(follower));
-    let mut consumer = kcat.consumer(&["-E", "-c", "20000", "-X", &rack]);
+    let mut consumer = consume(&kcat, &cluster.layout().rack(follower));
     cluster.await_consumers_at(follower);
     cluster.kill(&[follower]);
     kcat.produce(10_000..20_000, &["-E"]);
+    if returns {
+        cluster.revive(&[follower]).unwrap();
+    }
     assert_read(&consumer.succeeds(), 0..20_000);
 }
 
