@@ -57,7 +57,7 @@ pub enum Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Passage {
     Passed,
-    /// A [`Notice::Readable`] follows if it passes. After this moment the reader should look for another broker.
+    /// A [`Notice::Readable`] follows when it passes, or soon after this moment, when it has failed.
     Pending {
         until: Moment,
     },
@@ -268,9 +268,9 @@ impl Replicas {
             return;
         }
         let mut readers = mem::take(&mut self.cx.barrier.readers);
-        readers.retain(|&(id, claim), &mut (round, _)| {
+        readers.retain(|&(id, claim), &mut (round, since)| {
             let goes = !self.has_part_in(id) || self.is_current(id, round, claim);
-            self.cx.notices.extend(goes.then_some(Notice::Readable(id)));
+            self.cx.notices.extend((goes || now - since >= GIVE_UP).then_some(Notice::Readable(id)));
             !goes
         });
         let mut waiters = mem::take(&mut self.cx.barrier.waiters);
