@@ -8,7 +8,7 @@ from statistics import median
 
 from backlogs.session import Client, Json, Session, spread
 
-CONSUMERS, LONGEST_READ_S = 16, 20
+CONSUMERS, READS, LONGEST_READ_S = 16, 3, 20
 
 
 def warm_clients(session: Session) -> dict[str, Client]:
@@ -39,7 +39,7 @@ def replay(session: Session) -> Iterator[Json]:
 
 
 def behind(session: Session) -> Iterator[Json]:
-    return read_once(session, [[0, 1, 2]] * session.row.partitions, cold=False)
+    return read_once(session, [spread(3)[session.row.leader]] * session.row.partitions, cold=False)
 
 
 def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterator[Json]:
@@ -58,17 +58,24 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
         [reader] = session.read("old", client, seconds=LONGEST_READ_S)
         spent, mb = used(), reader["bytes"] / 1e6
         return {
-            "mb": round(mb),
             "mb_s": mb / reader["s"],
             "read_per_served": max(spent["read_mb"], spent["disk_read_mb"]) / mb,
             "cpu_s_per_gb": spent["cpu_s"] / mb * 1000,
         }
 
     # The brokers' costs are those of a read with nothing beside it.
-    alone = {kind: timed(client) for kind, client in clients.items()}
+    runs = {kind: [timed(client) for _ in range(READS)] for kind, client in clients.items()}
+    alone = {kind: {key: listed(run[key] for run in it) for key in it[0]} for kind, it in runs.items()}
+    if not session.row.beside_writers:
+        yield from ({"client": kind} | figures for kind, figures in alone.items())
+        return
     with session.live_writers() as live:
         for kind, client in clients.items():
             yield {"client": kind} | alone[kind] | {"beside_writers_mb_s": timed(client, live)["mb_s"]} | live()
+
+
+def listed(figures: Iterator[float]) -> str:
+    return ",".join(f"{it:.0f}" if it >= 100 else f"{it:.2f}" for it in figures)
 
 
 class Tailing:

@@ -47,6 +47,8 @@ class Row(NamedTuple):
     ms: float = 0  # the round trip between brokers
     far_ms: float = 0  # and to the last of them
     brokers: int = 3
+    leader: int = 0  # of a consumer that is behind; the first broker is usually the controller
+    beside_writers: bool = True
     slow_reads: bool = False
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
