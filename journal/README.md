@@ -27,6 +27,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [compaction](compaction.md): in slices, beside the old segments.
 - [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.
 - [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
+- [erasure](erasure.md): what is deleted leaves every file, by a deadline that costs a busy cluster little.
 - [backlog-rig](backlog-rig.md): timing old data beside Kafka, with a delay between brokers.
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
@@ -38,6 +39,7 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
+- [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.
 - [gathering-under-congestion](gathering-under-congestion.md): a longer wait that makes writes quicker, while the network is full.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
@@ -53,6 +55,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [one-silent-machine](one-silent-machine.md): a short wait for a machine whose kernel answers nobody, and its bound.
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
+- [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
+- [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
 - [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.

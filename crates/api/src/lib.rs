@@ -160,6 +160,11 @@ impl Api {
         self.connections.open(connection, origin, rights, opened);
     }
 
+    /// A hint that a request of this connection will soon come.
+    pub fn expect(&self, connection: ConnectionId) {
+        self.connections.prefetch(connection);
+    }
+
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
         self.probed.remove(&connection);
@@ -313,6 +318,7 @@ impl Api {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,

@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 
 use crate::{LeaderEpoch, Offset, crc32c};
 
@@ -22,6 +22,7 @@ const BASE_SEQUENCE: usize = 53;
 const RECORD_COUNT: usize = 57;
 
 const LOG_APPEND_TIME: u8 = 1 << 3;
+const CONTROL: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -67,6 +68,11 @@ impl<'a> BatchHeader<'a> {
         Ok(header)
     }
 
+    /// Of the batch at the front of `bytes`, which has been verified before.
+    pub fn of_verified(bytes: &'a [u8]) -> Self {
+        Self(bytes.first_chunk().expect("a batch holds its header"))
+    }
+
     /// Of the whole batch, header included.
     pub fn size(self) -> usize {
         self.i32(LENGTH) as usize + LEADER_EPOCH
@@ -96,6 +102,11 @@ impl<'a> BatchHeader<'a> {
 
     pub fn has_log_append_time(self) -> bool {
         self.attributes() & i16::from(LOG_APPEND_TIME) != 0
+    }
+
+    /// Whether it holds the marker of a transaction.
+    pub fn is_control(self) -> bool {
+        self.attributes() & i16::from(CONTROL) != 0
     }
 
     pub fn base_timestamp(self) -> i64 {
@@ -142,10 +153,6 @@ fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
     Ok(header.size())
 }
 
-pub(crate) fn header_of(batch: &[u8]) -> BatchHeader<'_> {
-    BatchHeader(batch.first_chunk().expect("a batch holds its header"))
-}
-
 /// A whole, verified batch that has its place in a log. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch(pub(crate) Bytes);
@@ -161,15 +168,14 @@ impl Batch {
         Ok(Self(Bytes::copy_from_slice(&bytes[..verified_size(bytes)?])))
     }
 
-    /// The same batch in other memory.
-    pub fn copy_into(&self, mut room: BytesMut) -> Self {
-        room.clear();
-        room.extend_from_slice(self);
-        Self(room.freeze())
+    /// For bytes that were a batch, and have stayed in memory since.
+    pub fn of_verified(bytes: Bytes) -> Self {
+        debug_assert_eq!(verified_size(&bytes), Ok(bytes.len()));
+        Self(bytes)
     }
 
     pub fn header(&self) -> BatchHeader<'_> {
-        header_of(&self.0)
+        BatchHeader::of_verified(&self.0)
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -189,15 +195,14 @@ impl Deref for Batch {
 #[derive(Clone, Debug)]
 pub struct NewBatch {
     bytes: Vec<u8>,
-    /// As its client sent it, before it was recompressed or given the broker's time.
-    pub sent_checksum: Option<u32>,
+    /// What its client sent, if it has been recompressed.
+    pub as_sent: Option<Box<Self>>,
 }
 
 impl NewBatch {
     /// Copies the batch at the front of `bytes`.
     pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
-        let bytes = bytes[..verified_size(bytes)?].to_vec();
-        Ok(Self { sent_checksum: Some(header_of(&bytes).checksum()), bytes })
+        Ok(Self { bytes: bytes[..verified_size(bytes)?].to_vec(), as_sent: None })
     }
 
     /// Wraps `count` records that are already encoded, and not compressed.
@@ -218,7 +223,7 @@ impl NewBatch {
         bytes.put_i32(sequence.map_or(-1, |sequence| sequence.first));
         bytes.put_i32(count);
         bytes.put_slice(records);
-        let mut batch = Self { bytes, sent_checksum: None };
+        let mut batch = Self { bytes, as_sent: None };
         batch.seal();
         batch
     }
@@ -232,13 +237,19 @@ impl NewBatch {
     }
 
     pub fn header(&self) -> BatchHeader<'_> {
-        header_of(&self.bytes)
+        BatchHeader::of_verified(&self.bytes)
     }
 
     /// Gives every record the broker's time in place of the producer's.
     pub fn set_log_append_time(&mut self, unix_ms: i64) {
         self.bytes[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
         self.set_max_timestamp(unix_ms);
+    }
+
+    /// Undoes [`Self::set_log_append_time`].
+    pub fn set_create_time(&mut self, max_timestamp: i64) {
+        self.bytes[ATTRIBUTES + 1] &= !LOG_APPEND_TIME;
+        self.set_max_timestamp(max_timestamp);
     }
 
     pub fn set_max_timestamp(&mut self, unix_ms: i64) {

@@ -6,15 +6,16 @@ mod cluster_time;
 mod encoding;
 mod frame;
 mod guessers;
+mod health;
 mod hold_down;
 mod ids;
 pub mod marks;
+mod prefetch;
 mod producer_id;
 mod recent;
 mod retention;
 mod shares;
 mod skip;
-mod slowness;
 mod stall;
 mod strangers;
 pub mod thresholds;
@@ -29,14 +30,15 @@ pub use cluster_time::{ClusterTime, Date, Timekeeper};
 pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
 pub use guessers::Guessers;
+pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth, long_pause};
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
+pub use prefetch::{prefetch, prefetch_value};
 pub use producer_id::ProducerOwner;
 pub use recent::Recent;
 pub use retention::Retention;
 pub use shares::{Account, Shares};
 pub use skip::Skip;
-pub use slowness::{Complaint, Grievance, Lag};
 pub use stall::{JobTimer, Stall, Work};
 pub use strangers::{Network, Strangers};
 pub use thresholds::Threshold;
@@ -48,4 +50,11 @@ pub use version::{Version, Versions};
 /// The checksum of Kafka's record batches, and of everything that Shoal stores.
 pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// The same as of these pieces joined.
+pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    pieces.for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
 }

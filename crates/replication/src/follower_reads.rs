@@ -42,7 +42,7 @@ impl Replicas {
     }
 
     /// A follower that is cut off hears of no record, and not that it has been dropped. Its readers must not wait there.
-    pub(crate) fn sound_leaders_of_readers(&mut self) {
+    pub(crate) fn ping_leaders_of_readers(&mut self) {
         let (cx, mut is_any_silent) = (&mut self.cx, false);
         for peer in cx.links.peers() {
             if peer.link.as_ref().is_some_and(|link| link.has_readers) {

@@ -13,7 +13,6 @@
 
 mod barrier;
 mod catch_up;
-mod comparison;
 mod context;
 mod damage;
 mod deleted_topics;
@@ -32,6 +31,7 @@ mod message;
 mod notice;
 mod owed_compactions;
 mod patience;
+mod peer_health;
 mod read;
 mod replacing;
 mod replicas;
@@ -40,7 +40,6 @@ mod role;
 mod safekeeping;
 mod serve;
 mod skips;
-mod sounding;
 mod usage;
 mod verification;
 

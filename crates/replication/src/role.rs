@@ -109,6 +109,7 @@ impl Replicas {
         self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.store.set_version(image.version);
+        self.cx.store.set_erasure_deadline(image.settings().erasure_deadline);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
         self.cx.store.set_scrub_period(image.settings().scrub_period);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
@@ -144,6 +145,10 @@ impl Replicas {
         self.note_expected_leftovers(&image, with_lineage.chain(delta.partitions.iter().copied()));
         if !touched.is_empty() {
             self.find_partners(&image);
+        }
+        // Writes are waiting until such a follower has been dropped.
+        if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
+            self.review_at = Some(now.at);
         }
         self.retry_early_follows();
         self.accept_echo();

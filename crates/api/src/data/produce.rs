@@ -68,7 +68,7 @@ enum Stage {
 
 impl Produce {
     pub fn parse(unparsed: Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed> {
-        let Unparsed { header, mut body, frame, longest_field, is_overdue } = unparsed;
+        let Unparsed { header, mut body, frame, longest_field, is_overdue, .. } = unparsed;
         if header.version < 3 {
             return Err(header.unsupported());
         }
@@ -209,7 +209,9 @@ impl Entry {
         };
         let recompressed = target.reach(batch);
         self.has_outgrown = recompressed.is_none();
-        recompressed.map_or(0, |new| new.len().saturating_sub(mem::replace(batch, new).len()))
+        let Some(recompressed) = recompressed else { return 0 };
+        *batch = recompressed;
+        batch.len()
     }
 
     fn append(

@@ -25,6 +25,7 @@ pub struct Settings {
     pub machine_silence: Duration,
     pub sideline_slow_brokers: bool,
     pub tolerated_wait: Duration,
+    pub calm_for: Duration,
     pub longest_follower_lag: Duration,
     pub rebuild_bytes_per_second: u64,
     pub silent_voter_wait: Duration,
@@ -40,6 +41,7 @@ pub struct Settings {
     pub default_partitions: u32,
     pub default_copies: usize,
     pub may_delete_topics: bool,
+    pub erasure_deadline: Duration,
     /// What a member of a classic group may ask for.
     pub shortest_session: Duration,
     pub longest_session: Duration,
@@ -67,6 +69,7 @@ impl Default for Settings {
             machine_silence: Duration::from_millis(400),
             sideline_slow_brokers: true,
             tolerated_wait: Duration::from_millis(40),
+            calm_for: Duration::from_secs(30),
             longest_follower_lag: Duration::from_millis(2300),
             rebuild_bytes_per_second: i64::MAX as u64,
             silent_voter_wait: Duration::MAX,
@@ -82,6 +85,7 @@ impl Default for Settings {
             default_partitions: 1,
             default_copies: Topic::DEFAULT_COPIES,
             may_delete_topics: true,
+            erasure_deadline: Duration::from_hours(7 * 24),
             shortest_session: Duration::from_secs(6),
             longest_session: Duration::from_mins(30),
             consumer_session: None,
@@ -335,6 +339,13 @@ impl Settings {
             set: |settings, value| millis(value, 1).map(|wait| settings.tolerated_wait = wait),
         },
         ConfigKey {
+            name: "slow.broker.calm.ms",
+            kind: Long,
+            default: "30000",
+            doc: "Once brokers have had no hiccups for this long, writers wait for a stalled follower only twice slow.broker.wait.ms, and not 500 ms.",
+            set: |settings, value| millis(value, 0).map(|wait| settings.calm_for = wait),
+        },
+        ConfigKey {
             name: "follower.lag.max.ms",
             kind: Long,
             default: "2300",
@@ -425,6 +436,13 @@ impl Settings {
             set: |settings, value| {
                 between(value, 2, 1_000).map(|peers| settings.scatter_width = peers as u32)
             },
+        },
+        ConfigKey {
+            name: "erasure.deadline.ms",
+            kind: Long,
+            default: "604800000",
+            doc: "How long a deleted record may stay in any file of a running broker. A short time costs copying.",
+            set: |settings, value| millis(value, 1).map(|time| settings.erasure_deadline = time),
         },
         ConfigKey {
             name: "producer.state.max.bytes",

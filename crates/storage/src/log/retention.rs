@@ -87,6 +87,8 @@ impl Vintage {
 pub(super) struct Trimming {
     start: Offset,
     since: Option<ClusterTime>,
+    /// A copy that has no record before this offset, though its first batch begins earlier.
+    pub copy: Option<(FileId, Offset)>,
 }
 
 impl Log {
@@ -112,10 +114,10 @@ impl Log {
             .segments()
             .iter()
             .map(|segment| (segment.end, segment.least_batch_bytes, Vintage::of(segment)));
-        let batches = self.tail.unflushed().map(|batch| {
-            let (end, timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
-            let (has_undated, arrived) = (is_undated(batch.header()), self.state.arrivals.of(end));
-            (end, batch.len() as u64, Vintage { timestamp, has_undated, arrived })
+        let batches = self.tail.unflushed_headers().map(|header| {
+            let (end, timestamp) = (header.end_offset(), header.max_timestamp());
+            let (has_undated, arrived) = (is_undated(header), self.state.arrivals.of(end));
+            (end, header.size() as u64, Vintage { timestamp, has_undated, arrived })
         });
         for (end, size, vintage) in segments.chain(batches) {
             let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
@@ -139,7 +141,7 @@ impl Log {
             // Memory no longer says how much of the segment with the high watermark lies below it.
             return sizes(&self.segments()[..self.segments().partition_point(|it| it.end <= committed)], 0);
         }
-        let uncommitted = self.tail.ending_after(committed).map(|batch| batch.len() as u64).sum();
+        let uncommitted = self.tail.bytes_ending_after(committed);
         sizes(self.segments(), self.tail.unflushed_bytes()).saturating_sub(uncommitted)
     }
 
@@ -152,9 +154,26 @@ impl Log {
         let is_wasted = |first: &&Segment| start - first.base > first.end - start && !self.is_damaged();
         let file = self.segments().first().filter(is_wasted)?.file;
         if self.trimming.start != start {
-            self.trimming = Trimming { start, since: Some(time) };
+            (self.trimming.start, self.trimming.since) = (start, Some(time));
         }
         Some((file, wait.saturating_sub(time.since(self.trimming.since?))))
+    }
+
+    /// Whether its segments or its tail hold records that are no longer the log's.
+    pub(crate) fn hides_records(&self) -> bool {
+        self.starts_within_unflushed_batch()
+            || self.segments().iter().any(|it| self.hides_records_in(it, self.start()))
+    }
+
+    /// Before this start, or behind a truncation.
+    pub(crate) fn hides_records_in(&self, segment: &Segment, start: Offset) -> bool {
+        let copied_from =
+            self.trimming.copy.filter(|&(file, _)| file == segment.file).map_or(0, |(_, from)| from);
+        segment.base.max(copied_from) < start.min(self.start()) || segment.least_batch_bytes == 0
+    }
+
+    pub(crate) fn starts_within_unflushed_batch(&self) -> bool {
+        self.tail.unflushed().next().is_some_and(|batch| batch.header().base_offset() < self.start())
     }
 
     /// A start inside a large batch leaves the copy as wasted as the original, so each start gets one copy.

@@ -2,6 +2,7 @@
 
 mod checkpointing;
 mod deletion;
+mod erasure;
 mod flushing;
 mod lookup;
 mod mending;
@@ -29,6 +30,7 @@ use shoal_base::{
 use shoal_disk::Disk;
 
 use self::checkpointing::Checkpoints;
+use self::erasure::Erasures;
 use self::flushing::Tails;
 pub use self::lookup::{Lookup, Pick, Query, Span};
 use self::mending::Mending;
@@ -104,6 +106,7 @@ pub struct Store {
     reads: Reads,
     tails: Tails,
     checkpoints: Checkpoints,
+    erasures: Erasures,
     upkeep: Upkeep,
     room: Room,
     sweep: Sweep,
@@ -163,8 +166,13 @@ impl Store {
         }
     }
 
+    /// Whether [`Self::append`] copies a batch of this size, and keeps no hold on its memory.
+    pub fn copies_batch_of(bytes: usize) -> bool {
+        bytes < crate::log::PACKED_BELOW.get()
+    }
+
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
-    /// It stays in memory for a while, so it should not share a much larger buffer.
+    /// Unless it is copied, it stays in memory for a while, and should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let log = &self.logs[&id];
         let (committed, arrived) = (log.committed(), log.arrival_of(&batch, self.timekeeper.time(now)));
@@ -384,7 +392,7 @@ impl Store {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);
-        self.journal.push((id, change));
+        self.journal.push(id, &change);
         self.remove_when_synced(useless);
     }
 
@@ -393,6 +401,7 @@ impl Store {
         let log = self.logs.entry(id).or_default();
         self.tails.unflushed -= log.tail.weight();
         self.producers.used -= log.producer_bytes();
+        let had_records = log.start() < log.end();
         let useless = log.apply(change);
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
@@ -426,6 +435,9 @@ impl Store {
             }
         }
         self.review_replacement(id);
+        if had_records {
+            self.note_deletion();
+        }
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
         let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
         self.checkpoints.awaiting_holes.extend(with_holes);
