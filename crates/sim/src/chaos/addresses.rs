@@ -35,7 +35,7 @@ async fn make_mistakes(sim: Sim) {
     loop {
         sim.sleep(dice.up_to(secs(8))).await;
         let (broker, lasts) = (sim.any_broker(), dice.up_to(secs(25)));
-        match dice.between(0, 3) {
+        match dice.between(0, 4) {
             0 => {
                 sim.set_interface(broker, false);
                 sim.sleep(dice.pick(&[ms(1), lasts])).await;
@@ -44,6 +44,12 @@ async fn make_mistakes(sim: Sim) {
             1 => {
                 let down = sim.brokers().into_iter().filter(|&it| !sim.image().is_live(it));
                 _ = sim.retire_address(dice.pick_any(down).unwrap_or(broker)).await;
+            }
+            2 => {
+                sim.crash(broker);
+                sim.sleep(dice.span(ms(200), secs(2))).await;
+                _ = sim.retire_address(broker).await;
+                sim.start(broker);
             }
             _ => {
                 let Some(wrong) = wrong_address(&sim, &mut dice, broker) else { continue };

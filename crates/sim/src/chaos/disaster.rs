@@ -203,11 +203,21 @@ impl Disaster<'_> {
     async fn return_in_turn(&mut self, late: BrokerId, is_impatient: bool) {
         let sim = self.sim;
         sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
-        sim.sleep(self.dice.span(if self.strands_a_copy() { secs(10) } else { ms(10) }, secs(12))).await;
+        let least = match self.kind {
+            Kind::StrandedCopy { .. } => secs(10),
+            // Time to elect a controller, which can give the topic's id out again.
+            _ if self.forgets_topic && self.dice.chance(0.6) => secs(2),
+            _ => ms(10),
+        };
+        sim.sleep(self.dice.span(least, secs(12))).await;
         if is_impatient {
             sim.force_leaders().await;
         }
         if self.kind == Kind::OldMetadata && self.dice.chance(if self.forgets_topic { 0.8 } else { 0.5 }) {
+            if self.forgets_topic && sim.controller().is_none() && self.dice.chance(0.5) {
+                sim.timeout(secs(2), sim.excuse_absent_voters()).await;
+                sim.sleep(secs(2)).await;
+            }
             let heir = NewTopic { name: "heir".to_owned(), ..self.topic.clone() };
             sim.timeout(secs(2), sim.create_topic(&heir)).await;
             sim.waive(&heir.name);

@@ -39,7 +39,7 @@ use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
-    match Dice::new(!seed).chance(0.06) {
+    match Dice::new(!seed).chance(0.09) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
         false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)

@@ -40,7 +40,7 @@ impl Nemesis {
             .iter()
             .filter(|mishap| is_allowed(mishap))
             .flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight));
-        let lingering = dice.pick_any(deck).filter(|_| dice.chance(0.23));
+        let lingering = dice.pick_any(deck).filter(|_| dice.chance(0.33));
         // Only a long storm can break the promise of 15 s, and only a slow one lets it come due.
         let (lasts, longest_gap, longest_fault) = match dice.chance(0.1) {
             _ if lingering.is_some() => (secs(22) + dice.up_to(secs(10)), secs(30), secs(8)),

@@ -79,7 +79,9 @@ impl Sim {
                 Some(world.process(broker)?.data.replicas().store().timekeeper().time(now))
             };
             let right_ms = world.unix_ms() - Date::TOLERANCE_MS.cast_signed();
-            wrong.len() >= world.checks.ledger.clocks.needed_to_mislead()
+            let (clocks, voters) = (&world.checks.ledger.clocks, world.voters());
+            clocks.ever_wrong() >= clocks.needed_to_mislead()
+                && 2 * voters.iter().filter(|voter| wrong.contains(voter)).count() >= voters.len()
                 && world.brokers().filter_map(date_at).any(|date| !date.agreed && date.unix_ms < right_ms)
         };
         wrong.into_iter().filter(|_| is_lost).for_each(|broker| self.set_wall_clock_error(broker, 0));

@@ -342,3 +342,31 @@ fn healing_leaves_clocks_by_which_any_two_brokers_take_writes() {
         });
     }
 }
+
+/// One wrong clock of two is enough to keep the date from being agreed again.
+#[test]
+fn records_expire_once_two_clocks_that_were_behind_together_agree_again() {
+    script(Setup::of(2), async |sim| {
+        let partition = sim.create_partition_with("t", &sim.brokers(), &[("retention.ms", "300")]).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, -970_000_000));
+        sim.sleep(secs(3)).await;
+        sim.heal();
+        sim.producer(&partition).await.write().await;
+    });
+}
+
+#[test]
+fn retention_by_size_counts_what_a_topics_codec_adds_to_tiny_batches() {
+    for codec in ["gzip", "snappy", "lz4", "zstd"] {
+        script(Setup::of(3), async move |sim| {
+            let config = [("compression.type", codec), ("retention.bytes", "4000"), ("segment.bytes", "1024")];
+            let partition = sim.create_partition_with("t", &sim.brokers(), &config).await;
+            let mut producer = sim.producer(&partition).await;
+            (producer.least_record_bytes, producer.record_bytes) = (1, 1);
+            while sim.log_of(BrokerId(0), &partition).is_none_or(|log| log.start < 100) {
+                producer.write().await;
+                sim.sleep(ms(200)).await;
+            }
+        });
+    }
+}

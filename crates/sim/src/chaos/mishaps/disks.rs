@@ -24,8 +24,22 @@ impl Blow {
         self.delay_jobs_of(&self.sim.brokers(), delay).await;
     }
 
+    pub(super) async fn slow_journal(&mut self) {
+        let delay = self.dice.span(ms(100), ms(400));
+        self.delay_kind_of(&[self.victim], JobKind::Journal, delay).await;
+    }
+
+    pub(super) async fn delay_every_journal(&mut self) {
+        let delay = self.dice.span(ms(700), secs(5));
+        self.delay_kind_of(&self.sim.brokers(), JobKind::Journal, delay).await;
+    }
+
     pub(super) async fn hang_segments(&mut self) {
         self.hang_jobs(JobKind::Segments).await;
+    }
+
+    pub(super) async fn hang_reads(&mut self) {
+        self.hang_jobs(JobKind::Reads).await;
     }
 
     /// A voter's metadata disk is idle until something is decided.
@@ -37,13 +51,15 @@ impl Blow {
     }
 
     async fn hang_jobs(&mut self, kind: JobKind) {
-        self.sim.delay_jobs(self.victim, kind, HANG);
-        self.hold().await;
-        self.sim.delay_jobs(self.victim, kind, Duration::ZERO);
+        self.delay_kind_of(&[self.victim], kind, HANG).await;
     }
 
     async fn delay_jobs_of(&mut self, brokers: &[BrokerId], delay: Duration) {
         let kind = self.dice.pick(JobKind::ALL);
+        self.delay_kind_of(brokers, kind, delay).await;
+    }
+
+    async fn delay_kind_of(&mut self, brokers: &[BrokerId], kind: JobKind, delay: Duration) {
         brokers.iter().for_each(|&broker| self.sim.delay_jobs(broker, kind, delay));
         self.hold().await;
         brokers.iter().for_each(|&broker| self.sim.delay_jobs(broker, kind, Duration::ZERO));

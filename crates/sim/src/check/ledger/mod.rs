@@ -93,6 +93,7 @@ struct Written {
     padding: Option<usize>,
     /// Its share of its batch, at most.
     bytes: usize,
+    ends_batch: bool,
     sent_ms: i64,
     /// Its timestamp is far older than that, so that only its arrival protects it.
     is_backfill: bool,
@@ -183,7 +184,7 @@ impl Ledger {
     fn add(&mut self, partition: &TopicPartition, id: RecordId, padding: Option<usize>) {
         let (floor, sent_ms, partition) = (self.end(partition), self.clocks.unix_ms, partition.clone());
         let bytes = padding.unwrap_or(0) + OVERHEAD_BYTES;
-        let written = Written { partition, padding, bytes, sent_ms, is_backfill: false, floor, offset: None };
+        let written = Written { partition, padding, bytes, ends_batch: false, sent_ms, is_backfill: false, floor, offset: None };
         self.writers[id.writer as usize].records.push(written);
     }
 
@@ -191,7 +192,8 @@ impl Ledger {
     pub fn weigh(&mut self, first: RecordId, batch_bytes: usize) {
         let records = &mut self.writers[first.writer as usize].records[first.number as usize..];
         let excess = batch_bytes.saturating_sub(records.iter().map(|record| record.bytes).sum());
-        records.last_mut().expect("a batch has records").bytes += excess;
+        let last = records.last_mut().expect("a batch has records");
+        (last.bytes, last.ends_batch) = (last.bytes + excess, true);
     }
 
     pub fn backdate(&mut self, id: RecordId) {
