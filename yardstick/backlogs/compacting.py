@@ -1,10 +1,11 @@
 """A partition with twice as many records as keys, and which is then made a compacted one."""
 
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from backlogs.session import Json, Session
+from backlogs.session import Json, Session, spread
 
 SEGMENT_BYTES, QUIET_S = 32 << 20, 5
 CONFIG = {"segment.bytes": SEGMENT_BYTES, "min.cleanable.dirty.ratio": 0.01}
@@ -74,3 +75,22 @@ def owed(session: Session) -> Iterator[Json]:
         for kind, reader in zip(clients, readers):
             waits = {"longest_wait_s": reader["longest_s"], "leads_after_s": leads_after_s, "read_s": reader["s"]}
             yield {"client": kind} | waits | {"old_values": reader["superseded"]}
+
+
+def erase(session: Session) -> Iterator[Json]:
+    """A record expires beside a large topic, whose batches must then leave the shared files."""
+    hurry = session.command(
+        session.system, "settings", "set", "erasure.deadline.ms=1", "--bootstrap", session.address()
+    )
+    if session.is_kafka or subprocess.run(hurry, capture_output=True).returncode:
+        yield {"erases": False}
+        return
+    session.create({"old": spread(12), "tiny": spread(1)})
+    session.fill("old", session.row.size)
+    session.write("tiny", records=1, bytes=200)
+    shared = [file for broker in session.brokers for file in broker.data.rglob("journal-shared-*")]
+    with session.live_writers() as live:
+        used = session.usage()
+        session.java("configure", topic="tiny", config={"retention.ms": 1})
+        yield {"s": session.seconds_until(lambda: not any(file.exists() for file in shared))} | used() | live()
+    session.check("old")

@@ -27,6 +27,8 @@ ROWS = {
     "compact-mixed": Row("the same with uneven keys, in any order", compacting.compact, 10**6, mixed=True),
     "compact-live": Row("that on three copies, beside writers", compacting.compact_beside_writers, 10**6, mixed=True),
     "owed": Row("a leader that owes a compaction of 300,000 keys is read", compacting.owed, 300_000),
+    "erase": Row("three brokers erase a record among 200 MB", compacting.erase, 200),
     "lines": Row("`shoal produce` and kcat write 200,000 lines", writing.lines, 200_000, 6),
+    "lines-zones": Row("the same with zones 2 ms apart", writing.lines, 200_000, 6, ms=2),
     "lone": Row("a producer awaits each of 200 records, with zones 2 ms apart", writing.lone, 200, ms=2),
 }

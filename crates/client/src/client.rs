@@ -98,15 +98,37 @@ impl Client {
         if matches!(target, Target::Any) {
             return self.call_any(request).await;
         }
-        let address = self.address(target).ok_or(Error::NoRoute)?;
-        let idle = self.0.idle.lock().unwrap().remove(&address);
-        let mut connection = match idle {
-            Some(connection) => connection,
-            None => Connection::open(&address, self.config()).await?,
-        };
+        let (address, mut connection) = self.take_connection(target).await?;
         let response = self.call_on(&mut connection, request).await?;
         self.0.idle.lock().unwrap().insert(address, connection);
         Ok(response)
+    }
+
+    /// One attempt at requests that are all in flight together. `read` gets each answer that comes, in order.
+    pub async fn pipeline<R: Request>(
+        &self,
+        target: Target<'_>,
+        requests: &[R],
+        mut read: impl FnMut(usize, R::Response),
+    ) -> Result<()> {
+        let (address, mut connection) = self.take_connection(target).await?;
+        requests.iter().try_for_each(|request| connection.send(request))?;
+        for index in 0..requests.len() {
+            let response = timeout(self.config().request_timeout, connection.receive::<R>()).await;
+            read(index, response.map_err(|_| Error::TimedOut)??);
+        }
+        self.0.idle.lock().unwrap().insert(address, connection);
+        Ok(())
+    }
+
+    async fn take_connection(&self, target: Target<'_>) -> Result<(String, Connection)> {
+        let address = self.address(target).ok_or(Error::NoRoute)?;
+        let idle = self.0.idle.lock().unwrap().remove(&address);
+        let connection = match idle {
+            Some(connection) => connection,
+            None => Connection::open(&address, self.config()).await?,
+        };
+        Ok((address, connection))
     }
 
     async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {

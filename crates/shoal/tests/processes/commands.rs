@@ -1,11 +1,26 @@
 //! The command line leaves nothing out without saying so.
 
-use crate::harness::{Cluster, Expect, shoal};
+use std::process::Command;
+
+use crate::harness::{Cluster, Expect, SHOAL, eventually, shoal};
 
 fn one_broker() -> Cluster {
     let mut cluster = Cluster::of(1);
     cluster.create_topic("t", 1);
     cluster
+}
+
+#[test]
+fn produce_keeps_every_line_once_and_in_order_through_a_failover() {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("t", 1);
+    let (lines, bootstrap) = ("seq -f %060.0f 1000000", cluster.bootstrap());
+    let line = format!("{lines} | {SHOAL} produce t --bootstrap {bootstrap}");
+    let mut producer = cluster.folder.start("producer", Command::new("sh").args(["-c", &line]));
+    eventually("the first lines", || cluster.end_offset("t") > 100_000);
+    cluster.kill_a_leader();
+    producer.succeeds();
+    assert_eq!(cluster.shell("shoal consume t | cksum"), cluster.shell(&format!("{lines} | cksum")));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Writes records in rounds: a batch for each partition, and a request for each leader.
+//! Writes records in rounds: a few batches for each partition, all in flight together on one connection to each leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,8 +12,10 @@ use shoal_client::{Client, Error, Target, Topic, check};
 use shoal_records::{BatchBuilder, Codec, Records};
 use tokio::task::JoinSet;
 
-/// With one more read of the input, this stays under a topic's default limit.
+/// With one more line of ordinary length, this stays under a topic's default limit.
 const FULL_BATCH: usize = 900 << 10;
+/// A broker recognises the retries of so many batches.
+const IN_FLIGHT: usize = 5;
 const SMALLEST_ROUND: usize = 256 << 10;
 const LARGEST_ROUND: usize = 4 << 20;
 /// Rounds grow only while they are this quick, so that neither a slow link nor a quota makes one time out.
@@ -22,19 +24,23 @@ const ALL_IN_SYNC: i16 = -1;
 
 #[derive(Default)]
 pub struct Round {
-    batches: BTreeMap<i32, BatchBuilder>,
+    batches: BTreeMap<i32, Vec<BatchBuilder>>,
     records: usize,
     bytes: usize,
-    has_full_batch: bool,
+    most_batches: usize,
 }
 
 impl Round {
     pub fn push(&mut self, partition: i32, unix_ms: i64, key: Option<&[u8]>, value: &[u8]) {
-        let batch = self.batches.entry(partition).or_default();
+        let batches = self.batches.entry(partition).or_default();
+        if batches.last().is_none_or(|last| last.size() >= FULL_BATCH) {
+            batches.push(BatchBuilder::default());
+            self.most_batches = self.most_batches.max(batches.len());
+        }
+        let batch = batches.last_mut().expect("one was just made if need be");
         let before = batch.size();
         batch.push(unix_ms, key, Some(value));
         (self.records, self.bytes) = (self.records + 1, self.bytes + batch.size() - before);
-        self.has_full_batch |= batch.size() >= FULL_BATCH;
     }
 
     pub fn records(&self) -> usize {
@@ -42,7 +48,7 @@ impl Round {
     }
 
     pub fn has_room(&self, most_bytes: usize) -> bool {
-        self.bytes < most_bytes && !self.has_full_batch
+        self.bytes < most_bytes && self.most_batches < IN_FLIGHT
     }
 }
 
@@ -65,10 +71,10 @@ impl Writer {
 
     pub async fn write(&mut self, round: Round) -> Result<(), Error> {
         let began = Instant::now();
-        let mut by_leader = BTreeMap::<_, Vec<_>>::new();
-        for (at, builder) in round.batches {
-            let batch = finish(builder, &mut self.sequences[at as usize]);
-            by_leader.entry(self.topic.leader(at)).or_default().push((at, batch));
+        let mut by_leader = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (at, builders) in round.batches {
+            let batches = builders.into_iter().map(|it| finish(it, &mut self.sequences[at as usize]));
+            by_leader.entry(self.topic.leader(at)).or_default().insert(at, batches.collect());
         }
         let write = |batches| write_together(self.client.clone(), self.topic.clone(), batches);
         let outcomes = JoinSet::from_iter(by_leader.into_values().map(write)).join_all().await;
@@ -88,25 +94,43 @@ fn finish(builder: BatchBuilder, sequence: &mut Sequence) -> Batch {
     batch
 }
 
-/// Whatever that one attempt does not get acknowledged is retried by itself, at its own leader.
-async fn write_together(client: Client, topic: Arc<Topic>, batches: Vec<(i32, Batch)>) -> Result<(), Error> {
-    let answer = client
-        .call_once(Target::Leader(&topic.name, batches[0].0), &request(&client, &topic, &batches))
-        .await;
-    let mut left = BTreeMap::from_iter(batches);
-    let answers = answer.iter().flat_map(|it| &it.responses).flat_map(|topic| &topic.partition_responses);
-    answers.filter(|it| it.error_code == 0).for_each(|it| _ = left.remove(&it.index));
-    let retry = |(at, batch)| write_in_parts(client.clone(), topic.clone(), at, batch);
-    JoinSet::from_iter(left.into_iter().map(retry)).join_all().await.into_iter().collect()
+/// Whatever one attempt does not get acknowledged is retried by itself, at its own leader.
+async fn write_together(
+    client: Client,
+    topic: Arc<Topic>,
+    partitions: BTreeMap<i32, Vec<Batch>>,
+) -> Result<(), Error> {
+    // A broker takes any sequence from a producer that it does not know, so a first batch must not be overtaken.
+    let is_known = |batches: &[Batch]| batches[0].header().sequence().is_some_and(|it| it.first > 0);
+    let requests = Vec::from_iter((0..IN_FLIGHT).map_while(|index| {
+        let ready = partitions.iter().filter(|(_, batches)| index == 0 || is_known(batches));
+        let batches =
+            Vec::from_iter(ready.filter_map(|(&at, batches)| Some((at, batches.get(index)?.clone()))));
+        (!batches.is_empty()).then(|| request(&client, &topic, &batches))
+    }));
+    let mut acknowledged = BTreeMap::from_iter(partitions.keys().map(|&at| (at, 0)));
+    let leader = Target::Leader(&topic.name, *partitions.keys().next().expect("a leader has a partition"));
+    let count = |index, response: ProduceResponse| {
+        for it in response.responses.iter().flat_map(|topic| &topic.partition_responses) {
+            acknowledged
+                .entry(it.index)
+                .and_modify(|count| *count += usize::from(*count == index && it.error_code == 0));
+        }
+    };
+    _ = client.pipeline(leader, &requests, count).await;
+    let retry = |(at, mut batches): (_, Vec<_>)| {
+        write_in_turn(client.clone(), topic.clone(), at, batches.split_off(acknowledged[&at]))
+    };
+    JoinSet::from_iter(partitions.into_iter().map(retry)).join_all().await.into_iter().collect()
 }
 
-/// As it is, or in smaller batches if the topic refuses it as too large.
-async fn write_in_parts(client: Client, topic: Arc<Topic>, at: i32, batch: Batch) -> Result<(), Error> {
+/// Each as it is, or in smaller batches if the topic refuses it as too large.
+async fn write_in_turn(client: Client, topic: Arc<Topic>, at: i32, batches: Vec<Batch>) -> Result<(), Error> {
     let outcome = |response: ProduceResponse| {
         let mut partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         partitions.try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
     };
-    let (mut last_to_first, mut refused_size) = (vec![batch], usize::MAX);
+    let (mut last_to_first, mut refused_size) = (Vec::from_iter(batches.into_iter().rev()), usize::MAX);
     while let Some(batch) = last_to_first.pop() {
         let may_split = batch.header().record_count() > 1;
         if batch.len() < refused_size || !may_split {
