@@ -150,6 +150,7 @@ impl Replicas {
     /// To be called about twice a second. Returns the peers that we have lost, who may be unable to say so, or not know it.
     pub fn check_links(&mut self, now: Now) -> Vec<BrokerId> {
         self.set_time(now);
+        self.ping_leaders_of_readers();
         let cx = &mut self.cx;
         cx.store.probe();
         let is_due = now.at - self.comparison.pinged_at >= PING_EVERY;
