@@ -5,6 +5,7 @@ import os
 import pty
 import subprocess
 import time
+from contextlib import suppress
 
 from admitted import setting_after_snapshots, snapshots
 from quorums import ONE, cli_at, place, put, voters
@@ -44,7 +45,13 @@ def asking(cluster, broker):
 
     def answer():
         os.write(ours, b"go on\n")
-        return command.wait(40), os.read(ours, 9999).decode()
+        code, said = command.wait(40), b""
+        os.close(its)
+        # A terminal hands its output on in pieces, and ends it with an error.
+        with suppress(OSError):
+            while piece := os.read(ours, 9999):
+                said += piece
+        return code, said.decode()
 
     return answer
 

@@ -1,6 +1,7 @@
 """A closed socket's repeated acknowledgement still counts for 1.5 s after the answer."""
 import os, struct, time
 
+from doors import call
 from given_up import creation, deletion
 from quorums import cli_at
 from rig import FAULT, batch, case, connect, frame, sh, string, until
@@ -22,7 +23,7 @@ def repeat_within_one_and_a_half_seconds(cluster):
     closed = time.monotonic()
     for request in deletion("t"), creation("t"):
         with connect(other) as link:
-            link.sendall(request), link.recv(4096)
+            call(link, request)
     assert until(1, lambda: cluster.write("t", batch(b"k", b"x"), timeout=1))
     time.sleep(max(0, closed + 1.05 - time.monotonic())), sh(f"{cluster.inside(asked)} nft flush ruleset"), time.sleep(6)
     return not cluster.read("t") and f"the new topic's acknowledged record is gone: {cli_at(cluster, other, 'topic describe t').stderr.strip()}"
