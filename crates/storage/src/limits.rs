@@ -17,7 +17,7 @@ pub struct Limits {
     pub(crate) linger: Duration,
     /// Memory waiting for the disk, beyond which writers are held back.
     pub(crate) backlog: u64,
-    /// The most that a journal file grows at once. The write that needs the room waits for it.
+    /// The most that a short journal file grows at once, and an eighth of that for a long one. The write that needs the room waits for it.
     pub(crate) journal_growth: u64,
     /// A journal this long gets a checkpoint at once, so this bounds the time that recovery takes.
     pub(crate) long_journal: u64,

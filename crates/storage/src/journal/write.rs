@@ -88,6 +88,8 @@ impl Write {
         if end >= self.prepared {
             // Finding room is a step of its own, so that a full disk seldom leaves half a frame.
             let ahead = self.prepared.clamp(self.growth / 4, self.growth).max(BLOCK as u64);
+            // Each step is a dear sync, which a busy broker would otherwise pay for every other frame.
+            let ahead = ahead.max((self.prepared / 32).min(8 * self.growth));
             let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
             file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
             self.prepared += zeros.len() as u64;
