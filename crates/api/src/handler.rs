@@ -21,6 +21,9 @@ pub(crate) trait Handler: Guarded + Send {
         api.connections.close(call.to, "this broker has not registered");
     }
 
+    /// A hint that it will soon be handled, so that it can bring into the cache what that takes.
+    fn expect(&self, _: &Replicas) {}
+
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {
         None

@@ -3,6 +3,8 @@
 use std::fmt;
 
 use bytes::Bytes;
+use shoal_base::prefetch_value;
+use shoal_replication::Replicas;
 use shoal_wire::messages::ApiKey;
 use shoal_wire::{Decoded, Header, Malformed, Reader};
 use smallvec::SmallVec;
@@ -98,6 +100,12 @@ impl Request {
             was_costly: false,
             is_followed: false,
         })
+    }
+
+    /// A hint that these, which another core has parsed, will soon be handled. In one pass their cache misses overlap.
+    pub fn expect<'a>(requests: impl Iterator<Item = &'a Self> + Clone, replicas: &Replicas) {
+        requests.clone().for_each(|request| prefetch_value(&*request.handler));
+        requests.for_each(|request| request.handler.expect(replicas));
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.

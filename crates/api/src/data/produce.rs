@@ -6,7 +6,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now, PartitionId, Sequence};
+use shoal_base::{Frame, Moment, Now, PartitionId, Sequence, prefetch_value};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
@@ -34,6 +34,8 @@ const ALLOWANCE_SPENT: &str =
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
+/// Of a batch. The processor streams the rest of a longer one by itself.
+const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Produce {
     acks: i16,
@@ -99,12 +101,13 @@ impl Produce {
                 let (index, records) = (body.i32()?, body.bytes()?.unwrap_or_default());
                 body.skip_tags()?;
                 let stage = check(records, acks, header.version, &mut allowance);
+                let sequence = stage.as_ref().ok().and_then(|it| it.batch.header().sequence());
                 let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
                     id: None,
-                    sequence: None,
+                    sequence,
                     stage,
                     bytes: records.len() as u32,
                     has_outgrown: false,
@@ -183,6 +186,17 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
+    fn expect(&self, replicas: &Replicas) {
+        for entry in self.entries.iter().take(self.entries.inline_size()) {
+            let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
+            prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
+            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
+            if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence) {
+                log.expect_producer(sequence.producer);
+            }
+        }
+    }
+
     fn write_timeout(&self) -> Option<Duration> {
         (self.acks != 0).then_some(self.timeout)
     }
@@ -236,7 +250,7 @@ impl Entry {
             };
         topics::refuse_internal(topic)?;
         let is_too_large = self.has_outgrown || batch.len() > topic.config.max_batch_bytes;
-        (self.id, self.sequence) = ((!is_too_large).then_some(id), batch.header().sequence());
+        self.id = (!is_too_large).then_some(id);
         let fitness = if is_too_large {
             Err(ErrorCode::MessageTooLarge.into())
         } else if largest_inflated > topic.config.max_inflated_record_bytes {

@@ -9,8 +9,8 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment};
-use shoal_node::{Incoming, Malformed, Request};
+use shoal_base::{Frame, Moment, prefetch_value};
+use shoal_node::{DataPlane, Incoming, Malformed, Request};
 
 use crate::clock;
 use crate::net::{Framed, Lendable, Readiness, Scratch, Stream};
@@ -72,6 +72,17 @@ impl Connection {
         } else {
             self.parse_next(if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })
         }
+    }
+
+    /// Starts to bring the requests that were parsed for these into this core's cache.
+    pub fn expect<'a>(connections: impl Iterator<Item = &'a Self> + Clone, plane: &DataPlane) {
+        let ahead = connections.flat_map(|connection| &connection.ahead);
+        ahead.clone().for_each(prefetch_value);
+        let requests = ahead.filter_map(|incoming| match incoming {
+            Ok(Incoming::Request(request)) => Some(request),
+            _ => None,
+        });
+        Request::expect(requests, plane.replicas());
     }
 
     pub fn held_bytes(&self) -> usize {

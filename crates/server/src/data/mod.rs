@@ -203,7 +203,10 @@ impl DataLoop {
                     terms,
                 ));
             }
-            DataMail::LentClients(loan) => self.clients.take_back(clock::moment(), loan),
+            DataMail::LentClients(loan) => {
+                Connection::expect(loan.connections(), &self.plane);
+                self.clients.take_back(clock::moment(), loan);
+            }
             DataMail::LentLinks(loan) => self.links.take_back(loan),
             DataMail::Stop { until } => self.stop_by = Some(until),
         }

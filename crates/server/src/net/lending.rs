@@ -147,6 +147,10 @@ impl<T: Lendable> Loan<T> {
         self.connections.iter().map(|(task, _)| task.id)
     }
 
+    pub fn connections(&self) -> impl Iterator<Item = &T> + Clone {
+        self.connections.iter().map(|(_, connection)| connection)
+    }
+
     pub fn into_connections(self) -> impl Iterator<Item = (u64, T)> {
         self.connections.into_iter().map(|(task, connection)| (task.id, connection))
     }
