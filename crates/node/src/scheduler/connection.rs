@@ -21,7 +21,7 @@ const LARGEST_STEP_OF_A_LOGIN: usize = 4096;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
 /// Microseconds of its visits that a connection may pay for in later rounds.
-const MOST_UNPAID: u64 = 2000;
+const MOST_UNPAID: u64 = 20_000;
 
 /// What there can be too little of. Each has a fair queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +75,8 @@ pub struct Connection<S> {
     /// Its next visit comes ahead of those to its tenant's other connections.
     pub overtakes: bool,
     unpaid: u64,
+    /// What its visit had cost when its socket was lent.
+    before_lending: u64,
     /// The client has hung up on the request that went in alone, which has until the next turn to be answered.
     pub lingers: bool,
     /// Nobody is left to hear the answers.
@@ -109,6 +111,7 @@ impl<S: Socket> Connection<S> {
             last_cost: super::SMALL_REQUEST,
             overtakes: false,
             unpaid: 0,
+            before_lending: 0,
             lingers: false,
             is_abandoned: false,
             probed_at: None,
@@ -203,8 +206,14 @@ impl<S: Socket> Connection<S> {
     /// What to charge it now, after a visit of this cost. A visit is often dear through no fault of its client: an
     /// interrupt falls into it, or another thread's turn on the core. Charged at once, each quantum of that is a round to wait.
     pub fn take_due(&mut self, cost: u64) -> u64 {
+        let (cost, quantum) = (std::mem::take(&mut self.before_lending) + cost, Resource::QUANTA[Resource::Thread as usize]);
+        // Any charge would put the rest of its visit behind the whole round.
+        if self.state == State::Lent && cost < quantum {
+            self.before_lending = cost;
+            return 0;
+        }
         let owed = self.unpaid + cost;
-        self.unpaid = owed.saturating_sub(Resource::QUANTA[Resource::Thread as usize]).min(MOST_UNPAID);
+        self.unpaid = owed.saturating_sub(quantum).min(MOST_UNPAID);
         owed - self.unpaid
     }
 

@@ -18,6 +18,8 @@ pub enum Priority {
     Urgent,
     /// Urgent among tenants, and normal among its tenant's connections.
     UrgentTenant,
+    /// It has had its wait, and only goes on. So it also passes those that have the same tag.
+    Resumed,
 }
 
 /// A connection, by numbers that are small enough to index a table.
@@ -47,7 +49,7 @@ struct Level {
 
 impl Level {
     /// One that waits already keeps its place.
-    fn push(&mut self, flow: &mut Flow, number: usize, is_urgent: bool, quantum: u64) {
+    fn push(&mut self, flow: &mut Flow, number: usize, priority: Priority, quantum: u64) {
         if flow.ticket.is_some() {
             return;
         }
@@ -55,10 +57,12 @@ impl Level {
             // What was taken while nobody else waited is not held against the next to come.
             self.front = self.front.max(flow.tag) + quantum;
         }
+        let is_urgent = matches!(priority, Priority::Urgent | Priority::Resumed);
         flow.tag = flow.tag.max(if is_urgent { self.front - quantum } else { self.front + quantum });
         self.last_ticket += 1;
-        flow.ticket = Some(self.last_ticket);
-        self.waiting.insert((flow.tag, self.last_ticket, number));
+        let ticket = self.last_ticket + if priority == Priority::Resumed { 0 } else { 1 << 63 };
+        flow.ticket = Some(ticket);
+        self.waiting.insert((flow.tag, ticket, number));
     }
 
     /// The next to be served, which stays where it is.
@@ -129,9 +133,10 @@ impl FairQueue {
     fn push_behind(&mut self, key: Key, priority: Priority, among_connections: u64) {
         let (tenant, flow) = (grown(&mut self.tenants, key.tenant.0), grown(&mut self.connections, key.slot));
         assert!(flow.ticket.is_none(), "a connection waits in one place");
-        tenant.connections.push(flow, key.slot, priority == Priority::Urgent, among_connections);
+        tenant.connections.push(flow, key.slot, priority, among_connections);
         if !tenant.is_suspended {
-            self.order.push(&mut tenant.flow, key.tenant.0, priority != Priority::Normal, self.quantum);
+            let among_tenants = if priority == Priority::Normal { priority } else { Priority::Urgent };
+            self.order.push(&mut tenant.flow, key.tenant.0, among_tenants, self.quantum);
         }
         self.len += 1;
     }
@@ -189,7 +194,7 @@ impl FairQueue {
         if is_suspended {
             self.order.remove(&mut tenant.flow, number);
         } else if !tenant.connections.waiting.is_empty() {
-            self.order.push(&mut tenant.flow, number, false, self.quantum);
+            self.order.push(&mut tenant.flow, number, Priority::Normal, self.quantum);
         }
     }
 

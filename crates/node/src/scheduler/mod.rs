@@ -333,7 +333,7 @@ impl<S: Socket> Scheduler<S> {
             }
             // It has waited once for this visit already.
             State::Lent if !connection.socket.is_lent() => {
-                self.enqueue(now, slot, Resource::Thread, Priority::Urgent)
+                self.enqueue(now, slot, Resource::Thread, Priority::Resumed)
             }
             _ => {}
         }

@@ -144,6 +144,17 @@ fn one_visit_that_is_interrupted_costs_its_connection_no_round() {
 }
 
 #[test]
+fn a_visit_goes_on_as_soon_as_its_socket_is_back() {
+    let mut broker = Broker::new();
+    let lent = ConnectionId(broker.add_greedy(user("all"), 500, CHEAP).start);
+    broker.scheduler.update(broker.now, lent, |pipe| pipe.is_lent = true);
+    broker.run(ms(2));
+    broker.scheduler.update(broker.now, lent, |pipe| pipe.is_lent = false);
+    broker.run(ms(1));
+    assert_eq!(broker.served[0], lent.0);
+}
+
+#[test]
 fn replies_take_their_time_from_the_next_visits_but_never_all_of_it() {
     let mut broker = Broker::new();
     broker.add_greedy(user("all"), 500, FORTY_A_TURN);
