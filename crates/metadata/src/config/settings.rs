@@ -86,7 +86,7 @@ impl Default for Settings {
             consumer_session: None,
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
-            longest_gathering: Duration::from_millis(1),
+            longest_gathering: Duration::from_micros(1500),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
             scatter_width: 20,
@@ -378,7 +378,7 @@ impl Settings {
         ConfigKey {
             name: "gather.max.us",
             kind: Long,
-            default: "1000",
+            default: "1500",
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))

@@ -312,8 +312,8 @@ impl Producers {
         match self.known.get(&sequence.producer) {
             None => self.evicted.may_hold_date(sequence, first_timestamp),
             Some(producer) => {
-                (producer.has_skipped || producer.has_lately_skipped())
-                    && producer.has_passed(sequence)
+                producer.has_passed(sequence)
+                    && (producer.has_skipped || producer.has_lately_skipped())
                     && self.check(sequence) == SequenceCheck::OutOfOrder
             }
         }
