@@ -809,6 +809,8 @@ An independent check read the differences of the test folders, the cases, the st
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
+| `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | Not yet checked. |
+| `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Stricter. (An independent check, by reading.) |
 
 ## Turns without pairs
@@ -839,6 +841,21 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | As strict. (An independent check, by reading.) |
 | `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict. (An independent check, by reading.) |
 | The seeds' exits | A leader may yield without a revert, once a disk has gone back and losses are allowed (1439). That saved the records. | **Weaker:** any broker may then exit so, for the rest of the seed. (An independent check, by reading.) |
+
+## Compaction in one copy
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | Its premise, a rebuild of over 20 s, rested on old values that compaction failed to remove. Without them it took 10 s. The log now begins with 150 batches that their producers pin. No assertion, delay or limit has changed, and it still catches `purge-overtakes-a-rebuild`. | Not yet checked. |
+| The three unit tests of `compaction.rs` | They looked into a map that is gone. One test now runs whole passes, over large records and over many tiny ones, and checks where each slice ends. Every key is hashed, so none can take more memory. | Not yet checked. |
+
+## One health policy
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | Not yet checked. |
+| The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | Not yet checked. |
+| `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Not yet checked. |
 
 ## What we learnt
 

@@ -47,7 +47,10 @@ class Row(NamedTuple):
     ms: float = 0  # the round trip between brokers
     far_ms: float = 0  # and to the last of them
     brokers: int = 3
+    leader: int = 0  # of a consumer that is behind; the first broker is usually the controller
+    beside_writers: bool = True
     slow_reads: bool = False
+    mixed: bool = False  # keys are uneven, and every segment has old values
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
 
@@ -166,7 +169,7 @@ class Session:
 
     def read(self, topic: str, by: Client | None = None, **changes: Any) -> list[Json]:
         """What each consumer got. A wrong or missing record ends the run."""
-        call = dict(ranges=[(0, 1)], seconds=self.row.patience_s, again=False, compacted_below=0, settings={})
+        call = dict(ranges=[(0, 1)], seconds=self.row.patience_s, again=False, settings={})
         return (by or self.java)("read", topic=topic, partitions=self.widths[topic], **call | changes)["readers"]
 
     def check(self, topic: str, **changes: Any) -> Json:

@@ -9,7 +9,6 @@ use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::barrier::Barrier;
 use crate::catch_up::{CatchUp, Pace};
-use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
@@ -19,6 +18,7 @@ use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
+use crate::peer_health::Comparison;
 use crate::replacing::Wants;
 use crate::role::Role;
 use crate::usage::UsageReporter;
@@ -46,11 +46,10 @@ pub struct Replicas {
     pub(crate) peers_just_fell_silent: bool,
     pub(crate) pinged_at: Moment,
     pub(crate) unparked_at: Moment,
-    pub(crate) sounded_at: Moment,
     pub(crate) usage_reporter: UsageReporter,
     pub(crate) frames_reported: Asked,
-    review_at: Option<Moment>,
-    comparison: Comparison,
+    pub(crate) review_at: Option<Moment>,
+    pub(crate) comparison: Comparison,
     must_exit: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
@@ -103,7 +102,6 @@ impl Replicas {
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
             unparked_at: Moment::START,
-            sounded_at: Moment::START,
             usage_reporter: UsageReporter::default(),
             frames_reported: Asked::default(),
             review_at: None,
@@ -188,7 +186,7 @@ impl Replicas {
         }
         self.feed_laggards(outputs);
         self.stop_leading_if_reverted();
-        self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
+        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
         self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));

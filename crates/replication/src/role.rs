@@ -87,8 +87,10 @@ impl Role {
     }
 
     pub fn end(self, cx: &mut Context) {
-        if let Self::Leader(leader) = self {
-            leader.step_down(cx);
+        match self {
+            Self::Leader(leader) => leader.step_down(cx),
+            Self::Follower(follower) => follower.wake_readers(cx),
+            _ => {}
         }
     }
 }
@@ -107,6 +109,7 @@ impl Replicas {
         self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.store.set_version(image.version);
+        self.cx.store.set_erasure_deadline(image.settings().erasure_deadline);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
         self.cx.store.set_scrub_period(image.settings().scrub_period);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
@@ -142,6 +145,10 @@ impl Replicas {
         self.note_expected_leftovers(&image, with_lineage.chain(delta.partitions.iter().copied()));
         if !touched.is_empty() {
             self.find_partners(&image);
+        }
+        // Writes are waiting until such a follower has been dropped.
+        if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
+            self.review_at = Some(now.at);
         }
         self.retry_early_follows();
         self.accept_echo();
@@ -199,6 +206,9 @@ impl Replicas {
         }
         self.plan_verification(id, partition);
         let cx = &mut self.cx;
+        if let Some(Role::Follower(follower)) = self.roles.get(&id) {
+            follower.wake_readers(cx);
+        }
         if let Role::Leader(leader) =
             self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
         {

@@ -10,9 +10,9 @@ use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
-use crate::comparison::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
+use crate::peer_health::Harm;
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
 pub(super) const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
@@ -65,6 +65,8 @@ pub struct Link {
     pub credited: u64,
     pub backlog: Backlog,
     pub answer_times: AnswerTimes,
+    /// Consumers have read one of our copies of the peer's logs.
+    pub has_readers: bool,
     /// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
     pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
@@ -211,6 +213,7 @@ impl Peer {
             credited: 0,
             backlog,
             answer_times,
+            has_readers: false,
             early,
         });
     }
