@@ -55,7 +55,11 @@ mod tests {
 
     /// The limit after so many reviews, between which writes wait for these times and for the gathering.
     fn limit_after(congestion: &mut Congestion, reviews: u32, waits_ms: &[f64]) -> Duration {
-        let settings = Settings { longest_gathering: ms(1.0), longest_congested_gathering: ms(4.0), ..Settings::default() };
+        let settings = Settings {
+            longest_gathering: ms(1.0),
+            longest_congested_gathering: ms(4.0),
+            ..Settings::default()
+        };
         let mut limit = congestion.limit;
         for _ in 0..reviews {
             waits_ms.iter().for_each(|&wait| congestion.note_wait(ms(wait) + limit * 4));

@@ -191,7 +191,8 @@ impl Handler for Produce {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence) {
+            if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence)
+            {
                 log.expect_producer(sequence.producer);
             }
         }
