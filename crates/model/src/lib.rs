@@ -10,5 +10,6 @@ mod list;
 pub mod replicas;
 mod verdict;
 pub mod voters;
+pub mod waivers;
 
 pub use verdict::Verdict;

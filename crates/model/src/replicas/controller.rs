@@ -1,6 +1,7 @@
 //! What the controller may commit. Each step adds one view to the metadata log.
 
-use super::state::{Set, Standing, State, View, brokers};
+use super::pairs::Pair;
+use super::state::{Set, Stamped, Standing, State, View, brokers};
 use super::{Replicas, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -10,9 +11,14 @@ pub enum Step {
     Drop(usize),
     RecordGone(usize),
     Accept(Set),
+    Pin(Pair),
     BeginLeaderlessEpoch,
     ElectTrusted(usize),
     ElectByReports(usize),
+    Renew { cuts_overhang: bool },
+    Force(usize),
+    /// A replica that is out of sync is removed, loses its log, and is added again.
+    MoveAwayAndBack(usize),
 }
 
 impl Replicas {
@@ -20,8 +26,13 @@ impl Replicas {
         let view = state.latest();
         let may_elect = state.used.elections < self.elections;
         let may_change_set = state.used.set_changes < self.set_changes;
-        if let Some(set) = state.proposal.filter(|_| may_change_set) {
-            offer(Step::Accept(set));
+        match state.proposal {
+            Some((_, Some(pair))) => offer(Step::Pin(pair)),
+            Some((set, None)) if may_change_set => offer(Step::Accept(set)),
+            _ => {}
+        }
+        if may_elect && self.renewals && view.leader.is_some() {
+            [false, true].into_iter().for_each(|cuts_overhang| offer(Step::Renew { cuts_overhang }));
         }
         if may_elect && view.leader.is_some() {
             offer(Step::BeginLeaderlessEpoch);
@@ -45,13 +56,19 @@ impl Replicas {
                 offer(Step::ElectTrusted(broker));
             }
             if may_elect && view.leader.is_none() && !view.is_trusted(broker) && self.wins(state, broker) {
-                offer(Step::ElectByReports(broker));
+                offer(Step::ElectByReports(self.outranking_outsider(state, broker).unwrap_or(broker)));
+            }
+            if may_elect && self.overrides && view.leader.is_none() && broker < self.live {
+                offer(Step::Force(broker));
+            }
+            if state.used.moves < self.moves && !view.is_member(broker) && view.leader.is_some() {
+                offer(Step::MoveAwayAndBack(broker));
             }
         }
     }
 
     /// The winner need not have the furthest log, so any that has what every other needs may win.
-    fn wins(&self, state: &State, broker: usize) -> bool {
+    pub(super) fn wins(&self, state: &State, broker: usize) -> bool {
         let view = state.latest();
         let members = || brokers().filter(|&b| view.is_member(b));
         let Some(mine) = state.reports[broker].filter(|_| view.is_member(broker)) else { return false };
@@ -60,7 +77,8 @@ impl Replicas {
         let are_enough = members().all(|b| is_covered(b) || view.gone[b])
             || covered().any(|b| view.is_trusted(b))
             || covered().count() >= 2 && !self.keeps(Rule::EveryMemberReports);
-        are_enough && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
+        let reaches_pin = mine.reach.1 >= view.pin.1 || !self.keeps(Rule::WinnersReachThePin);
+        are_enough && reaches_pin && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
@@ -100,6 +118,7 @@ impl Replicas {
                 if old.is_led_by(broker) || is_news && self.keeps(Rule::DamageEndsTheEpoch) {
                     new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
                 }
+                self.void_pairs(&mut new, Rule::DamageVoidsPairs);
             }
             Step::RecordGone(broker) => {
                 (new.gone[broker], state.brokers[broker].forgetful) = (true, true);
@@ -114,8 +133,35 @@ impl Replicas {
                 state.proposal = None;
                 state.used.set_changes += 1;
             }
+            Step::Pin(pair) => {
+                self.pin(state, &mut new, pair);
+                state.proposal = None;
+            }
+            Step::Renew { cuts_overhang } => {
+                new.begin_epoch(old.leader);
+                new.cuts_overhang = cuts_overhang;
+                self.void_pairs(&mut new, Rule::RenewalVoidsPairs);
+                state.used.elections += 1;
+            }
+            Step::Force(broker) => {
+                brokers().for_each(|b| new.suspect(b));
+                new.standings[broker] = Standing::Trusted;
+                new.begin_epoch(Some(broker as u8));
+                (new.pairs_from, new.pin) = (new.epoch, (new.epoch, 0));
+                state.forced_in = new.epoch;
+                state.used.elections += 1;
+            }
+            Step::MoveAwayAndBack(broker) => {
+                new.begin_epoch(old.leader);
+                self.void_pairs(&mut new, Rule::RemovalVoidsPairs);
+                let it = &mut state.brokers[broker];
+                (it.written, it.synced) = (Stamped::default(), Stamped::default());
+                (it.leading, it.needed, it.pair, it.applied) = (None, None, None, state.views.end());
+                state.used.moves += 1;
+            }
             Step::BeginLeaderlessEpoch => new.begin_epoch(None),
             Step::ElectTrusted(broker) | Step::ElectByReports(broker) => {
+                state.has_outvoted |= self.all_may_forget && !old.is_trusted(broker) && state.outvotes(broker);
                 new.standings[broker] = Standing::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 state.used.elections += 1;
@@ -128,8 +174,14 @@ impl Replicas {
         if new.epoch != old.epoch && self.keeps(Rule::ReportsAreOfTheEpoch) {
             state.reports = [None; 3];
         }
-        state.proposal = state.proposal.filter(|&set| self.would_accept(set, &old, &new));
+        state.proposal = state.proposal.filter(|&(set, _)| self.would_accept(set, &old, &new));
         state.views.push(new);
+    }
+
+    fn void_pairs(&self, view: &mut View, by: Rule) {
+        if self.pairs && self.keeps(by) {
+            view.pairs_from = view.epoch;
+        }
     }
 }
 
@@ -142,6 +194,6 @@ impl View {
 
     fn begin_epoch(&mut self, leader: Option<u8>) {
         self.epoch += 1;
-        self.leader = leader;
+        (self.leader, self.cuts_overhang) = (leader, false);
     }
 }
