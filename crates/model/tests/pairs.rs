@@ -67,7 +67,6 @@ needs! {
     old_members_would_outvote_a_copy_that_is_out_of_sync: OutsidersMayWin, ALL_FORGET;
     a_leader_in_between_would_outrank_the_pair: PinVoidsOutsiders, TWO_FAILOVERS;
     so_would_its_old_disk_once_it_is_back_in_sync: PinSuspectsAfterAGap, TWO_FAILOVERS;
-    y2: PinVoidsPairs, THREE;
     y3: SuspectsForgetPairs, THREE;
     y4: WinnersReachThePin, Replicas { elections: 2, set_changes: 0, ..ALL_FORGET };
 }

@@ -78,7 +78,9 @@ impl Replicas {
             || covered().any(|b| view.is_trusted(b))
             || covered().count() >= 2 && !self.keeps(Rule::EveryMemberReports);
         let reaches_pin = mine.reach.1 >= view.pin.1 || !self.keeps(Rule::WinnersReachThePin);
-        are_enough && reaches_pin && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
+        // Elections always wait for the others too, but the promises do not rest on that.
+        let has_heard_all = !self.all_may_forget || brokers().all(|b| state.reports[b].is_some() || view.gone[b]);
+        are_enough && reaches_pin && has_heard_all && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.

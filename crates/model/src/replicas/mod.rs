@@ -97,9 +97,7 @@ pub enum Rule {
     PinDropsTheRest,
     /// ...and the other replica as a suspect, if there has been an epoch in between.
     PinSuspectsAfterAGap,
-    /// Pairs are voided by a pin...
-    PinVoidsPairs,
-    /// ...by a renewal...
+    /// Pairs are voided by a renewal...
     RenewalVoidsPairs,
     /// ...by the removal of a replica...
     RemovalVoidsPairs,
@@ -218,6 +216,9 @@ impl Model for Replicas {
             covered,
             Property::always("members have synced what is pinned", |_, state: &State| {
                 state.members_have_synced_what_is_pinned()
+            }),
+            Property::always("what is pinned cannot be outranked", |it: &Self, state| {
+                !it.pairs || it.pins_cannot_be_outranked(state)
             }),
             Property::always("somebody wins once all have reported", |it: &Self, state| {
                 !it.pairs || it.can_elect(state)

@@ -89,7 +89,7 @@ impl Replicas {
     /// The pair that a leader which has committed nothing may ask to have pinned.
     pub(super) fn pair_to_pin(&self, me: &Broker, view: &View, reign: &Reign) -> Option<Pair> {
         me.pair.filter(|pair| {
-            pair.end > reign.watermark.max(reign.pinned)
+            pair.end > reign.watermark.max(view.pin.1)
                 && (pair.epoch >= view.pairs_from || !self.keeps(Rule::VoidPairsAreNotPinned))
                 && (view.incarnations[pair.with as usize] == pair.run || !self.keeps(Rule::PairsAreWithARun))
                 && (me.synced.stamp == reign.epoch || !self.keeps(Rule::PinAwaitsTheStamp))
@@ -104,9 +104,6 @@ impl Replicas {
         }
         view.standings[with] = if stays_trusted { Standing::Trusted } else { Standing::Suspect };
         view.pin = (view.epoch, pair.end);
-        if self.keeps(Rule::PinVoidsPairs) {
-            view.pairs_from = view.epoch;
-        }
         view.version += 1;
         state.reigns.last_mut().expect("a leader has asked").pinned = pair.end;
     }
