@@ -2,7 +2,7 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else.
+//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
 
 mod absence;
 mod addresses;
@@ -12,6 +12,7 @@ mod copied_folders;
 mod crowding;
 mod disaster;
 mod drained;
+mod holes;
 mod late_mount;
 mod load;
 mod lone_voter;
@@ -40,6 +41,9 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
     match Dice::new(!seed).chance(0.06) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
+        false if seed % 40 == 39 => {
+            Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
+        }
         false => Sim::run(setup, storm),
     }
 }

@@ -110,13 +110,11 @@ fn a_compacted_copy_that_loses_its_end_gets_back_the_records_which_that_had_repl
         force_on(sim, &partition, Some(&backup)).await;
         assert_both_hold_the_backup(sim, &partition).await;
         let files = sim.image().broker(B).unwrap().set_aside.clone();
-        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 1));
+        assert_eq!((files.committed_files, files.unconfirmed_files), (1, 0));
     });
 }
 
-/// See `journal/bug-cut-copy-keeps-its-holes.md`.
 #[test]
-#[should_panic(expected = "a copy was emptied although its leader cannot be read")]
 fn but_not_before_its_leader_has_been_read() {
     apart(async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;
@@ -132,6 +130,36 @@ fn but_not_before_its_leader_has_been_read() {
             sim.records_on_disk(B, &partition) > 0,
             "a copy was emptied although its leader cannot be read"
         );
+        // Nor may the leader be mended with the other's holes.
+        sim.sleep(secs(30)).await;
+        sim.stop_failing_reads(A);
+        sim.settle().await;
+        assert_both_hold_the_backup(sim, &partition).await;
+    });
+}
+
+#[test]
+fn an_outdated_copy_is_no_successor_and_keeps_its_records_if_its_leader_dies_midway() {
+    apart(async |sim| {
+        let (partition, backup) = compacted_beyond_a_backup(sim).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(A);
+        sim.sleep(secs(8)).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.start(B);
+        sim.expect(FAILOVER, "it has begun", || {
+            shoal_base::marks::times_reached("storage: a part of an outdated segment is fetched") > 0
+        })
+        .await;
+        sim.cut_power(A);
+        sim.sleep(FOR_GOOD).await;
+        assert_ne!(sim.leader_of(&partition), Some(B));
+        let held = sim.records_on_disk(B, &partition);
+        assert!((1..100).contains(&held), "{held}");
+        sim.start(A);
+        sim.settle().await;
+        assert_both_hold_the_backup(sim, &partition).await;
     });
 }
 
@@ -153,7 +181,7 @@ fn a_copy_whose_lost_end_has_replaced_nothing_is_only_cut() {
 }
 
 #[test]
-fn half_a_copy_of_a_compacted_log_starts_over_although_it_need_not_be_cut() {
+fn half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut() {
     let lowered = [("replication: bytes in flight on a link", 256)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;

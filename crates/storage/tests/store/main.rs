@@ -11,6 +11,7 @@ mod marks;
 mod memos;
 mod mending;
 mod producer_budget;
+mod replacing;
 mod rig;
 mod room;
 mod set_aside;
