@@ -1,8 +1,8 @@
 //! Changes to single in-sync sets: a leader vouches for its followers, or a replica doubts itself.
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, PartitionId, Sender};
-use shoal_metadata::{Image, InSyncProposal, Partition, Standing};
+use shoal_base::{BrokerId, PartitionId, Sender, mark};
+use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -12,7 +12,10 @@ use crate::{disks, words};
 pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
     let mut after = before.clone();
-    if is_sound(draft.image(), &before, leader.id, proposal) {
+    let is_sound = is_sound(draft.image(), &before, leader.id, proposal);
+    if let Some(pin) = proposal.pin.filter(|_| is_sound) {
+        fall_back_on_pair(draft, &mut after, proposal, pin);
+    } else if is_sound {
         for replica in &mut after.replicas {
             let vouched = proposal.names(replica.broker);
             replica.standing = if vouched { Standing::Trusted } else { Standing::Behind };
@@ -29,6 +32,21 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     draft.change(proposal.partition, &before, after);
 }
 
+/// Only the two that have synced the pinned records stay in sync, so whoever leads next holds them. The leader of an epoch
+/// in between may lack them and yet have a later stamp, so it must not be taken back before the other has caught up.
+fn fall_back_on_pair(draft: &mut Draft, partition: &mut Partition, proposal: &InSyncProposal, pin: Pin) {
+    mark!("controller: a lone leader's records are pinned");
+    let (leader, epoch) = (partition.leader, partition.epoch);
+    for replica in partition.replicas.iter_mut().filter(|it| Some(it.broker) != leader) {
+        replica.standing = match replica.standing {
+            _ if !proposal.names(replica.broker) => Standing::Behind,
+            Standing::Trusted if pin.paired_in.next() == epoch => Standing::Trusted,
+            _ => Standing::Suspect,
+        };
+    }
+    draft.edit_lineage(proposal.partition, |lineage| lineage.pin = Some((epoch, pin.end)));
+}
+
 /// The partition, unless the proposal is out of date.
 pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) -> Option<&'a Partition> {
     let partition = image.partition(proposal.partition)?;
@@ -37,13 +55,16 @@ pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) 
     (is_its_leader && partition.version == proposal.version).then_some(partition)
 }
 
-/// The members are enough, live, and about to be trusted, so any other replica can be spared.
+/// The members are enough and hold all that was committed, so any other replica can be spared.
 fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &InSyncProposal) -> bool {
     let distinct = partition.brokers().filter(|&broker| proposal.names(broker)).count();
     distinct == proposal.members.len()
         && distinct >= partition.least_in_sync()
         && proposal.names(leader)
-        && proposal.members.iter().all(|&(id, run)| image.is_live(id) && image.is_current(id, run))
+        && proposal
+            .members
+            .iter()
+            .all(|&(id, run)| (image.is_live(id) || proposal.pin.is_some()) && image.is_current(id, run))
 }
 
 /// The version that each copy's last report of damage has led to. A copy reports only while it takes itself for trusted, so
@@ -88,6 +109,7 @@ pub fn distrust(
         // Also when nothing else differs: a new epoch voids what the copy has acknowledged or reported.
         after.epoch = before.epoch.next();
         tally.add(draft.change(id, &before, after));
+        draft.edit_lineage(id, |lineage| lineage.pairs_from = Some(before.epoch.next()));
         versions.extend(draft.image().partition(id).map(|it| ((id, broker), it.version)));
     }
     if !news.is_empty() {

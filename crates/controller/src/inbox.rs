@@ -93,6 +93,7 @@ impl Inbox {
             Request::Resign(led)
             | Request::RenewEpochs(led)
             | Request::ReportLostLeaders { followed: led, .. } => led.len(),
+            Request::MakeWay(led) => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::fmt;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId, mark};
 use shoal_metadata::{Duty, Fitness, Motion, Partition, Replica, Standing, Task};
 
 use crate::draft::{Candidate, Draft, Lead};
@@ -43,12 +43,24 @@ pub fn successor(
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }
 
-/// The leader stays, and nothing else changes.
+/// The leader stays, and may then cut records that a follower takes to be on a second disk.
 pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, LeaderEpoch)]) {
     for &(id, epoch) in led {
         let current = draft.image().partition(id).filter(|it| it.leader == Some(leader) && it.epoch == epoch);
         if let Some(before) = current.cloned() {
             draft.change(id, &before, Partition { epoch: epoch.next(), ..before.clone() });
+            draft.edit_lineage(id, |lineage| lineage.pairs_from = Some(epoch.next()));
+        }
+    }
+}
+
+pub fn make_way(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, LeaderEpoch, BrokerId)]) {
+    for &(id, epoch, to) in led {
+        let current = draft.image().partition(id).filter(|it| it.leader == Some(leader) && it.epoch == epoch);
+        let can_follow = |it: &&Partition| it.replica(to).is_some_and(|replica| draft.can_lead(replica));
+        if let Some(before) = current.filter(can_follow).cloned() {
+            mark!("controller: a leader makes way for a follower that holds more");
+            draft.change(id, &before, Partition { leader: Some(to), ..before.clone() });
         }
     }
 }

@@ -55,7 +55,8 @@ pub enum Request {
         is_failing: bool,
     },
     ReportRefusals(Refusals),
-    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
+    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed,
+    /// from its own log or from a follower's.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
     ReportUnreadable {
         found: Unreadable,
@@ -83,6 +84,8 @@ pub enum Request {
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
     /// The sender's clients keep asking for a topic of this name, and there is none.
     ReportMissingTopic(String),
+    /// The sender leads these in these epochs, and each of these followers holds records that may have been acknowledged.
+    MakeWay(Vec<(PartitionId, LeaderEpoch, BrokerId)>),
 }
 
 impl Request {
@@ -118,6 +121,15 @@ pub struct InSyncProposal {
     pub version: u32,
     /// The leader is among them.
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
+    pub pin: Option<Pin>,
+}
+
+/// A leader that is left alone vouches for nobody. The other member that it proposes led an earlier epoch, and said then that
+/// it had synced the log this far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub paired_in: LeaderEpoch,
+    pub end: Offset,
 }
 
 impl InSyncProposal {
@@ -132,7 +144,8 @@ impl InSyncProposal {
             return true;
         };
         let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
-        partition.in_sync().all(|member| self.names(member))
+        self.pin.is_none()
+            && partition.in_sync().all(|member| self.names(member))
             && trusted.count() >= topic.config.min_in_sync_of(partition)
     }
 }

@@ -114,7 +114,8 @@ impl Model for Waivers {
             }
             Step::Begin => {
                 let past = if self.keeps(Rule::WaiverStaysForThePast) { it.begin.1 } else { 0 };
-                it.written.waived_until = if it.waives { NO_LIMIT } else { it.written.waived_until.min(past) };
+                it.written.waived_until =
+                    if it.waives { NO_LIMIT } else { it.written.waived_until.min(past) };
                 it.has_begun = true;
             }
             Step::Append => it.written.end += 1,

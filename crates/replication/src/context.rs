@@ -69,6 +69,7 @@ pub enum AfterSync {
     FollowerHolds(BrokerId, Session, Offset),
     LeaderSaved(PartitionId, LeaderEpoch, Offset),
     FollowerSaved(BrokerId, Session, Offset),
+    FollowerWaived(BrokerId, Session),
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
     Probed(LinkId),

@@ -1,12 +1,13 @@
 //! A replica that copies its leader's log.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
+use shoal_base::{Batch, BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, mark};
 use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
+use crate::pair::Pair;
 use crate::replacing::become_outdated;
 use crate::safekeeping::{delete_before, may_cut, note_match};
 
@@ -19,6 +20,14 @@ pub struct Follower {
     showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
     saved: Option<Offset>,
+    /// Or else acknowledgements do not wait for that.
+    waives: bool,
+    /// How far we have synced the log in this session, and how far the leader has.
+    synced: Option<Offset>,
+    leader_synced: Option<Offset>,
+    paired: Option<Offset>,
+    leader_run: Incarnation,
+    pub pair: Option<Pair>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -34,7 +43,13 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        leader: BrokerId,
+        pair: Option<Pair>,
+    ) -> Self {
         let session = Session { partition, epoch, attempt: 0 };
         let mut follower = Self {
             leader,
@@ -42,6 +57,12 @@ impl Follower {
             epoch_start: None,
             showing_from: None,
             saved: None,
+            waives: false,
+            synced: None,
+            leader_synced: None,
+            paired: None,
+            leader_run: cx.image.broker(leader).map(|it| it.incarnation()).unwrap_or_default(),
+            pair,
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
@@ -79,6 +100,13 @@ impl Follower {
         }
     }
 
+    /// A waiver holds for a session.
+    pub fn review_waiver(&mut self, cx: &mut Context) {
+        if self.has_begun() && self.waives != cx.waives(self.session.partition) {
+            self.open_session(cx);
+        }
+    }
+
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
@@ -96,7 +124,7 @@ impl Follower {
         cx.attempts = cx.attempts.wrapping_add(1);
         (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
-        self.showing_from = None;
+        (self.showing_from, self.synced, self.leader_synced, self.paired) = (None, None, None, None);
     }
 
     fn ask_for_batches(&self, cx: &mut Context) {
@@ -137,6 +165,10 @@ impl Follower {
             is_full,
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
+            pair: self
+                .pair
+                .filter(|it| it.matters_to(log))
+                .and_then(|it| Some((it, log.reign_at(it.end - 1)?))),
         }
     }
 
@@ -151,13 +183,21 @@ impl Follower {
                 true
             }
             FromLeader::Basis(source) => return cx.store.rest_on(id, *source),
-            FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before } => {
+            FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before } => {
                 cx.store.expect(id, history);
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
+                self.waives = cx.note_waiver(id, epoch_start.max(high_watermark));
                 self.save_commit(cx);
+                if self.waives {
+                    cx.after_sync(AfterSync::FollowerWaived(self.leader, self.session));
+                }
                 return self.confirm_when_synced(cx);
+            }
+            FromLeader::Synced(end) => {
+                self.leader_synced = Some(end);
+                return self.confirm_pair(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::CarryOn => return self.ask_for_batches(cx),
@@ -181,6 +221,9 @@ impl Follower {
             }
             FromLeader::Discard => discard_damage(cx, id),
         };
+        let log = cx.log(id);
+        self.pair =
+            self.pair.filter(|_| log.stamp().is_some()).map(|it| Pair { end: it.end.min(log.end()), ..it });
         match is_done {
             true => self.open_session(cx),
             false => (self.epoch_start, self.is_setting_aside) = (None, true),
@@ -206,9 +249,12 @@ impl Follower {
             return Ok(());
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
+        let is_saved = self.waives && high_watermark <= log.end();
         cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
-        self.commit(cx, high_watermark);
+        if !is_saved {
+            self.commit(cx, high_watermark);
+        }
         self.confirm_when_synced(cx);
         Ok(())
     }
@@ -275,7 +321,7 @@ impl Follower {
 
     fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.store.save_commit(self.session.partition);
-        if self.saved.replace(saved) != Some(saved) {
+        if !self.waives && self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
     }
@@ -293,6 +339,23 @@ impl Follower {
             cx.store.stamp(partition, epoch);
         }
         cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
+    }
+
+    pub fn handle_own_sync(&mut self, cx: &mut Context, end: Offset) {
+        self.synced = Some(end);
+        self.confirm_pair(cx);
+        if self.synced > self.leader_synced {
+            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Synced(end)));
+        }
+    }
+
+    fn confirm_pair(&mut self, cx: &mut Context) {
+        if let Some(end) = self.synced.min(self.leader_synced).filter(|&end| Some(end) > self.paired) {
+            self.paired = Some(end);
+            self.pair =
+                Some(Pair { epoch: self.session.epoch, end, with: self.leader, run: self.leader_run });
+            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Paired(end)));
+        }
     }
 }
 

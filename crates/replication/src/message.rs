@@ -7,6 +7,7 @@ use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, Partitio
 use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
 use crate::fingerprints::Fingerprints;
+use crate::pair::Pair;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -96,6 +97,10 @@ pub enum FromFollower {
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
+    /// As `Synced`, and I know that yours is too.
+    Paired(Offset),
+    /// In this session acknowledgements need not wait for `Saved`.
+    Waived,
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -116,6 +121,8 @@ pub struct Position {
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
     pub provenance: Provenance,
+    /// If it reaches beyond the high watermark, with the reign of its last record.
+    pub pair: Option<(Pair, Reign)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,6 +131,7 @@ pub enum FromLeader {
     Begin {
         history: History,
         epoch_start: Offset,
+        high_watermark: Offset,
         cutoffs: Cutoffs,
         purged: Offset,
         clean_before: Offset,
@@ -138,7 +146,7 @@ pub enum FromLeader {
     },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
-    /// The high watermark has risen. Acknowledgements wait until you have synced it.
+    /// The high watermark has risen. Sync it.
     Committed(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
@@ -149,6 +157,8 @@ pub enum FromLeader {
     Ages(Vec<Age>),
     /// Before I can say whether your log is a prefix of mine, show me its batches from here on.
     Show(Offset),
+    /// My own log is synced this far, and so is its stamp of this epoch.
+    Synced(Offset),
     /// The batches that follow may have been compacted.
     Basis(Box<Provenance>),
     /// Your log is not of my generation. Unless mine `is_served`, no reader has got past the skip for which that began.
@@ -174,7 +184,7 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
-            Self::Committed(high_watermark) => size_of_val(high_watermark),
+            Self::Committed(offset) | Self::Synced(offset) => size_of_val(offset),
             _ => 0,
         }
     }

@@ -243,18 +243,23 @@ impl Replicas {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
                     _ => {}
                 },
-                AfterSync::FollowerHolds(leader, session, end) => match self.roles.get(&session.partition) {
-                    Some(Role::Follower(follower)) if follower.is_in(leader, session) => {
-                        cx.links.send(leader, &Message::ToLeader(session, FromFollower::Synced(end)));
+                AfterSync::FollowerHolds(leader, session, end) => {
+                    match self.roles.get_mut(&session.partition) {
+                        Some(Role::Follower(follower)) if follower.is_in(leader, session) => {
+                            follower.handle_own_sync(cx, end);
+                        }
+                        _ => {}
                     }
-                    _ => {}
-                },
+                }
                 AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_save(cx, saved),
                     _ => {}
                 },
                 AfterSync::FollowerSaved(leader, session, saved) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
+                }
+                AfterSync::FollowerWaived(leader, session) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Waived));
                 }
                 AfterSync::LeaderDeleted(id, epoch, start) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_start(cx, start),

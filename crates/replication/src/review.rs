@@ -1,7 +1,7 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{LeaderEpoch, Now, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip, Standing};
 use shoal_storage::Log;
 
@@ -15,6 +15,7 @@ pub struct Asks {
     pub proposals: Vec<InSyncProposal>,
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
     pub renewals: Vec<(PartitionId, LeaderEpoch)>,
+    pub successors: Vec<(PartitionId, LeaderEpoch, BrokerId)>,
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
@@ -31,6 +32,7 @@ impl Asks {
         let requests = [
             any(self.proposals, Request::ChangeInSync),
             any(self.resignations, Request::Resign),
+            any(self.successors, Request::MakeWay),
             any(self.renewals, Request::RenewEpochs),
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
@@ -106,12 +108,14 @@ impl Replicas {
         let cx = &mut self.cx;
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
-            Some(Role::Leaderless { epoch, written, asked, committed_within }) => {
+            Some(Role::Leaderless { epoch, written, asked, memory }) => {
                 // A trusted log could be elected as it is, so a disk that hangs need not keep the others waiting.
                 let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.standing);
                 if (cx.store.synced() >= *written || ours() == Some(Standing::Trusted)) && asked.again(cx) {
                     let mut report = report_of(id, *epoch, cx.log(id));
-                    report.committed_within = *committed_within;
+                    report.committed_within = memory.committed_within;
+                    // No leader has spared the log on which the pair of a suspect rests.
+                    memory.pair.take_if(|_| ours() != Some(Standing::Trusted));
                     report.was_trusted = self.damaged.get(&id).is_some_and(|damage| damage.was_trusted);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);

@@ -8,6 +8,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::leader::Leader;
+use crate::pair::Pair;
 use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
@@ -18,37 +19,33 @@ pub enum Role {
         epoch: LeaderEpoch,
         written: Ticket,
         asked: Asked,
-        committed_within: Option<Reach>,
+        memory: Memory,
     },
     /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
     Superseded {
         epoch: LeaderEpoch,
         leader: Option<BrokerId>,
-        committed_within: Option<Reach>,
+        memory: Memory,
     },
 }
 
+/// What a run knows of its log that the log does not say. Each role passes it on to the next.
+#[derive(Clone, Copy, Default)]
+pub struct Memory {
+    /// From having led. It holds until we follow, since nothing is committed without a member's stamp.
+    pub committed_within: Option<Reach>,
+    pub pair: Option<Pair>,
+}
+
 impl Role {
-    fn new(
-        cx: &mut Context,
-        id: PartitionId,
-        partition: &Partition,
-        committed_within: Option<Reach>,
-    ) -> Self {
+    fn new(cx: &mut Context, id: PartitionId, partition: &Partition, memory: Memory) -> Self {
         let epoch = partition.epoch;
         match partition.leader {
-            Some(leader) if leader == cx.me.id => {
-                Self::Leader(Box::new(Leader::new(cx, id, epoch, committed_within)))
-            }
-            Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader)),
+            Some(leader) if leader == cx.me.id => Self::Leader(Box::new(Leader::new(cx, id, epoch, memory))),
+            Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader, memory.pair)),
             None => {
                 cx.watched.push(id);
-                Self::Leaderless {
-                    epoch,
-                    written: cx.store.written(),
-                    asked: Asked::default(),
-                    committed_within,
-                }
+                Self::Leaderless { epoch, written: cx.store.written(), asked: Asked::default(), memory }
             }
         }
     }
@@ -71,18 +68,17 @@ impl Role {
     }
 
     pub fn supersede(&mut self, cx: &mut Context, epoch: LeaderEpoch, leader: Option<BrokerId>) {
-        let committed_within = self.committed_within();
-        std::mem::replace(self, Self::Superseded { epoch, leader, committed_within }).end(cx);
+        let memory = self.memory();
+        std::mem::replace(self, Self::Superseded { epoch, leader, memory }).end(cx);
     }
 
-    /// What we know from having led. It holds until we follow, since nothing is committed without a member's stamp.
-    fn committed_within(&self) -> Option<Reach> {
+    fn memory(&self) -> Memory {
         match self {
-            Self::Leader(leader) => Some(leader.committed_within),
-            Self::Follower(_) => None,
-            Self::Leaderless { committed_within, .. } | Self::Superseded { committed_within, .. } => {
-                *committed_within
+            Self::Leader(leader) => {
+                Memory { committed_within: Some(leader.committed_within), pair: leader.pair }
             }
+            Self::Follower(follower) => Memory { committed_within: None, pair: follower.pair },
+            Self::Leaderless { memory, .. } | Self::Superseded { memory, .. } => *memory,
         }
     }
 
@@ -104,6 +100,7 @@ impl Replicas {
                 self.cx.store.note_short_of(frames);
             }
         }
+        let changes_waivers = self.cx.image.settings().gone_after != image.settings().gone_after;
         self.cx.image = image.clone();
         self.cx.store.set_version(image.version);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
@@ -122,6 +119,7 @@ impl Replicas {
         }));
         // Every partition that we have a role in is in the store.
         if delta.everything
+            || changes_waivers
             || !delta.topics.is_empty()
             || delta.brokers.iter().any(|id| *id == me || self.partners.contains(id))
         {
@@ -154,7 +152,7 @@ impl Replicas {
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
             |role: &Role| !is_leftover && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
-        let committed_within = self.roles.get(&id).filter(|_| !is_leftover).and_then(Role::committed_within);
+        let memory = self.roles.get(&id).filter(|_| !is_leftover).map(Role::memory).unwrap_or_default();
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
@@ -197,11 +195,13 @@ impl Replicas {
         }
         self.plan_verification(id, partition);
         let cx = &mut self.cx;
-        if let Role::Leader(leader) =
-            self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
-        {
-            leader.handle_metadata(cx, partition, &topic.config);
-            leader.review_generation(cx);
+        match self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, memory)) {
+            Role::Leader(leader) => {
+                leader.handle_metadata(cx, partition, &topic.config);
+                leader.review_generation(cx);
+            }
+            Role::Follower(follower) => follower.review_waiver(cx),
+            Role::Leaderless { .. } | Role::Superseded { .. } => {}
         }
     }
 

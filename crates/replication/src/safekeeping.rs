@@ -21,6 +21,10 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, parting.earliest, Certainty::Committed)
         }
+        (_, Some(_)) if may_be_loss(cx, id, parting) => {
+            mark!("replication: an election has done without records that may have been acknowledged");
+            cx.store.set_aside(id, parting.earliest, Certainty::Uncertain)
+        }
         (_, Some(_)) => {
             mark!("replication: a follower cuts its log after an election among restarted replicas");
             cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
@@ -39,10 +43,21 @@ pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other
     may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0 } } else { parting })
 }
 
-/// Whether the leader lacks committed records. Where it does not know its own history, only the lineage can clear them.
-fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
-    let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));
-    lacking_from.max(cx.log(id).start()) < cx.log(id).committed()
+/// Whether the leader lacks committed records.
+fn is_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
+    lacking_from(cx, id, parting) < cx.log(id).committed()
+}
+
+/// Whether it lacks records of which this log [cannot tell](crate::pair), and that no earlier leader had given up.
+fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
+    let (log, lineage) = (cx.log(id), cx.image.lineage(id));
+    lacking_from(cx, id, parting) < log.acknowledged_within()
+        && lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end())))
+}
+
+/// Where the leader does not know its own history, only the lineage can clear a record.
+fn lacking_from(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> Offset {
+    doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest)).max(cx.log(id).start())
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
@@ -94,13 +109,12 @@ impl Replicas {
 
     /// What to tell the controller, if the metadata does not show the files that we have set aside.
     pub fn unreported_set_aside(&self) -> Option<Request> {
-        let of = |certainty| self.cx.store.set_aside_files().filter(move |file| file.certainty == certainty);
+        let all = || self.cx.store.set_aside_files();
+        let alarming = || all().filter(|file| file.certainty != Certainty::Unconfirmed);
         let files = SetAside {
-            committed_files: of(Certainty::Committed).count() as u32,
-            unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
-            newest_committed: of(Certainty::Committed)
-                .max_by_key(|file| file.number)
-                .map(ToString::to_string),
+            committed_files: alarming().count() as u32,
+            unconfirmed_files: (all().count() - alarming().count()) as u32,
+            newest_committed: alarming().max_by_key(|file| file.number).map(ToString::to_string),
         };
         (self.own_registration()?.set_aside != files).then_some(Request::ReportSetAside(files))
     }

@@ -41,6 +41,8 @@ pub(crate) enum Change {
     /// Who has written, or will write, the records that the log has yet to get.
     Expect(History),
     Provenance(Box<Provenance>),
+    /// Sets [`Log::waived_until`](crate::Log::waived_until).
+    Waive(Offset),
 }
 
 impl Change {

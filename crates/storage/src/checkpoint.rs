@@ -33,6 +33,8 @@ pub(crate) struct Checkpoint {
     /// Of the logs that have been compacted, or are of a later generation than the first.
     #[serde(deserialize_with = "or_default")]
     pub provenances: Vec<(PartitionId, Provenance)>,
+    #[serde(deserialize_with = "or_default")]
+    pub waivers: Vec<(PartitionId, Offset)>,
 }
 
 impl Checkpoint {
@@ -46,6 +48,7 @@ impl Checkpoint {
         logs: Vec::new(),
         further_damage: Vec::new(),
         provenances: Vec::new(),
+        waivers: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

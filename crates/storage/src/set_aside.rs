@@ -25,6 +25,8 @@ const LONGEST_TOPIC: usize = 150;
 pub enum Certainty {
     /// Some were committed, or the cluster has forgotten their log altogether.
     Committed,
+    /// They may have been acknowledged just before this replica went down, and an election did without it.
+    Uncertain,
     /// They lay above the high watermark that this replica knew of. Most likely nobody acknowledged them.
     Unconfirmed,
 }
@@ -33,6 +35,7 @@ impl Certainty {
     fn extension(self) -> &'static str {
         match self {
             Self::Committed => "committed",
+            Self::Uncertain => "uncertain",
             Self::Unconfirmed => "unconfirmed",
         }
     }
@@ -64,7 +67,7 @@ impl SetAsideFile {
     pub fn parse(name: &str) -> Option<Self> {
         let (number, rest) = name.strip_prefix(PREFIX)?.split_once('.')?;
         let (subject, extension) = rest.rsplit_once('.')?;
-        let certainty = [Certainty::Committed, Certainty::Unconfirmed]
+        let certainty = [Certainty::Committed, Certainty::Uncertain, Certainty::Unconfirmed]
             .into_iter()
             .find(|certainty| certainty.extension() == extension)?;
         Some(Self { number: number.parse().ok()?, subject: subject.to_owned(), certainty })

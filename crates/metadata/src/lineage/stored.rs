@@ -56,7 +56,7 @@ impl From<Of8> for Lineage {
             RecoveryOf8::Override(committed, _) => (epoch, Recovery::Override { committed }),
             RecoveryOf8::TakeOver(..) => (epoch, Recovery::TakeOver),
         }));
-        Self { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise }
+        Self { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise, ..Self::default() }
     }
 }
 

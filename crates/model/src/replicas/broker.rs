@@ -38,7 +38,10 @@ impl Replicas {
             if !self.pairs || reign.cuts[broker] || reign.log.starts_with(&me.written.log) {
                 offer(Step::Follow(next_write(me.written, reign)));
             }
-            self.next_pair(me, reign).filter(|_| self.pairs).into_iter().for_each(|it| offer(Step::HearNotice(it)));
+            self.next_pair(me, reign)
+                .filter(|_| self.pairs)
+                .into_iter()
+                .for_each(|it| offer(Step::HearNotice(it)));
         }
         if !self.keeps(Rule::ReportsAreOfTheEpoch) && state.may_report(broker) {
             offer(Step::ReportUnasked);
@@ -166,7 +169,9 @@ impl Replicas {
         let (new, is_registered) = (state.view_of(broker), state.is_registered(broker));
         let me = &mut state.brokers[broker];
 
-        if let Some(last) = last.filter(|_| me.leading.is_some() && new.cuts_overhang && new.epoch > old.epoch) {
+        if let Some(last) =
+            last.filter(|_| me.leading.is_some() && new.cuts_overhang && new.epoch > old.epoch)
+        {
             me.write(Stamped { log: last.log.prefix(last.start.max(last.watermark)), ..me.written });
         }
         if new.leader.is_none() && !new.is_trusted(broker) && self.keeps(Rule::SuspectsForgetPairs) {
@@ -191,7 +196,14 @@ impl Replicas {
             me.written.stamp = new.epoch;
             let log = me.written.log;
             let (leader, run) = if self.pairs { (broker as u8, me.incarnation) } else { (0, 0) };
-            state.reigns.push(Reign { epoch: new.epoch, leader, run, start: log.end(), log, ..Reign::default() });
+            state.reigns.push(Reign {
+                epoch: new.epoch,
+                leader,
+                run,
+                start: log.end(),
+                log,
+                ..Reign::default()
+            });
             state.reigns.sort_by_key(|reign| reign.epoch);
         }
     }

@@ -15,7 +15,9 @@ pub enum Step {
     BeginLeaderlessEpoch,
     ElectTrusted(usize),
     ElectByReports(usize),
-    Renew { cuts_overhang: bool },
+    Renew {
+        cuts_overhang: bool,
+    },
     Force(usize),
     /// A replica that is out of sync is removed, loses its log, and is added again.
     MoveAwayAndBack(usize),
@@ -79,8 +81,12 @@ impl Replicas {
             || covered().count() >= 2 && !self.keeps(Rule::EveryMemberReports);
         let reaches_pin = mine.reach.1 >= view.pin.1 || !self.keeps(Rule::WinnersReachThePin);
         // Elections always wait for the others too, but the promises do not rest on that.
-        let has_heard_all = !self.all_may_forget || brokers().all(|b| state.reports[b].is_some() || view.gone[b]);
-        are_enough && reaches_pin && has_heard_all && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
+        let has_heard_all =
+            !self.all_may_forget || brokers().all(|b| state.reports[b].is_some() || view.gone[b]);
+        are_enough
+            && reaches_pin
+            && has_heard_all
+            && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
@@ -163,7 +169,8 @@ impl Replicas {
             }
             Step::BeginLeaderlessEpoch => new.begin_epoch(None),
             Step::ElectTrusted(broker) | Step::ElectByReports(broker) => {
-                state.has_outvoted |= self.all_may_forget && !old.is_trusted(broker) && state.outvotes(broker);
+                state.has_outvoted |=
+                    self.all_may_forget && !old.is_trusted(broker) && state.outvotes(broker);
                 new.standings[broker] = Standing::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 state.used.elections += 1;

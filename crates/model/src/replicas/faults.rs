@@ -13,7 +13,9 @@ pub enum Step {
     /// A follower's machine is put back with its memory, to before its last record.
     Revert,
     FindDamage,
-    CutDamage { end: u8 },
+    CutDamage {
+        end: u8,
+    },
 }
 
 impl Replicas {

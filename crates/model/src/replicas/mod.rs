@@ -172,14 +172,18 @@ impl Model for Replicas {
 
     fn init_states(&self) -> Vec<State> {
         let most_in_sync = if self.third_begins_out { 2 } else { self.live };
-        let mut states: Vec<State> = (2..=most_in_sync).map(|members| State::first(members, self.pairs)).collect();
+        let mut states: Vec<State> =
+            (2..=most_in_sync).map(|members| State::first(members, self.pairs)).collect();
         states.iter_mut().for_each(|state| self.take_backups(state));
         states
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         // A loss shows only between two leaders, so there is nothing to find once the last is alone.
-        if state.used.elections == self.elections && !state.has_a_lagging_leader() && !state.has_an_unsettled_leader() {
+        if state.used.elections == self.elections
+            && !state.has_a_lagging_leader()
+            && !state.has_an_unsettled_leader()
+        {
             return;
         }
         self.controller_steps(state, |step| steps.push(Step::Controller(step)));

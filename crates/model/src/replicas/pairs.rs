@@ -112,7 +112,8 @@ impl Replicas {
     pub(super) fn outranking_outsider(&self, state: &State, member: usize) -> Option<usize> {
         let (view, best) = (state.latest(), state.reports[member]?.reach);
         let is_covered = |b: usize| state.reports[b].is_none_or(|it| it.needed <= best);
-        let has_trusted = brokers().any(|b| view.is_trusted(b) && state.reports[b].is_some() && is_covered(b));
+        let has_trusted =
+            brokers().any(|b| view.is_trusted(b) && state.reports[b].is_some() && is_covered(b));
         let since = self.rivals_from(&view);
         brokers()
             .filter(|&b| !view.is_member(b) && !view.gone[b] && !is_covered(b))
@@ -128,10 +129,19 @@ impl Replicas {
         let view = state.latest();
         let holds = |log: &Log| state.reigns.iter().all(|it| log.starts_with(&it.log.prefix(it.pinned)));
         let outsiders = brokers().filter(|&b| !view.is_member(b) && state.brokers[b].incarnation == 0);
-        let rivals = (outsiders.map(|b| state.brokers[b].synced).filter(|it| it.stamp >= self.rivals_from(&view)))
-            .chain(state.reigns.iter().filter(|it| view.is_member(it.leader.into())).map(|it| Stamped { stamp: it.epoch, log: it.log }));
+        let rivals =
+            (outsiders.map(|b| state.brokers[b].synced).filter(|it| it.stamp >= self.rivals_from(&view)))
+                .chain(
+                    state
+                        .reigns
+                        .iter()
+                        .filter(|it| view.is_member(it.leader.into()))
+                        .map(|it| Stamped { stamp: it.epoch, log: it.log }),
+                );
         let highest = rivals.filter(|it| !holds(&it.log)).map(|it| it.stamp).max().unwrap_or(0);
-        brokers().all(|b| !view.is_member(b) || state.brokers[b].forgetful || state.brokers[b].synced.stamp >= highest)
+        brokers().all(|b| {
+            !view.is_member(b) || state.brokers[b].forgetful || state.brokers[b].synced.stamp >= highest
+        })
     }
 
     fn rivals_from(&self, view: &View) -> u8 {
@@ -168,7 +178,9 @@ impl State {
 
     /// Whether the last leader could still serve more, or have a follower cut its log.
     pub fn has_an_unsettled_leader(&self) -> bool {
-        let Some(last) = self.reigns.last().filter(|it| it.epoch == self.latest().epoch) else { return false };
+        let Some(last) = self.reigns.last().filter(|it| it.epoch == self.latest().epoch) else {
+            return false;
+        };
         let is_open = |it: &Broker| it.pair.is_some_and(|pair| pair.epoch < last.epoch && pair.end > 0);
         last.pinned == 0 && self.brokers.iter().any(is_open)
     }
@@ -185,9 +197,9 @@ impl State {
 
     pub fn members_have_synced_what_is_pinned(&self) -> bool {
         let sound = brokers().filter(|&b| self.latest().is_member(b) && !self.brokers[b].forgetful);
-        sound.map(|b| self.brokers[b].synced.log).all(|log| {
-            self.reigns.iter().all(|reign| log.starts_with(&reign.log.prefix(reign.pinned)))
-        })
+        sound
+            .map(|b| self.brokers[b].synced.log)
+            .all(|log| self.reigns.iter().all(|reign| log.starts_with(&reign.log.prefix(reign.pinned))))
     }
 
     /// Whether the winner of an election lacks a committed record, which a replica that is not gone still has.

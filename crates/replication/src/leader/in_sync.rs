@@ -36,6 +36,12 @@ impl Leader {
             self.rethink(cx, &lags);
             self.let_damage_go(cx);
         }
+        if self.proposal.is_none() {
+            self.review_loneliness(cx, &lags);
+        }
+        self.review_cuts(cx, asks);
+        cx.store.save_commit(self.id);
+        self.tell_high_watermark(cx, Progress::counts);
         self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
         asks.needs_echo |= self.needs_echo(cx);
@@ -69,6 +75,7 @@ impl Leader {
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || !self.doubted.is_empty()
+            || self.followers.iter().any(|follower| follower.live && follower.cut.is_some())
             || self.confirmations.oldest_wait(cx).is_some()
             || self.renewals.asked.is_some()
             || !awaits_only_the_controller
@@ -129,7 +136,6 @@ impl Leader {
             }
         }
         self.advance(cx);
-        self.tell_high_watermark(cx);
         self.finish_confirmations(cx);
 
         let judged =
@@ -167,7 +173,8 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        self.proposal = Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members }));
+        self.proposal =
+            Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members, pin: None }));
         self.asked = Asked::default();
     }
 
@@ -185,7 +192,7 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all = follower.durability.records.synced >= Some(log.committed())
+        let holds_all = follower.durability.paired.synced >= Some(log.committed())
             && follower.durability.high_watermark.synced
                 >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
             && follower.has_deleted(log.start())

@@ -10,6 +10,7 @@ use shoal_metadata::Standing;
 use shoal_storage::Log;
 
 use super::Leader;
+use super::pairs::{Cut, Shown};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::{Fingerprint, Fingerprints};
 use crate::message::{FromLeader, Message, Position, Session};
@@ -68,6 +69,14 @@ impl Matching {
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {
         self.last.is_some_and(|last| !log.has_reign(last, self.end))
+    }
+
+    pub(super) fn shows_to(&self, log: &Log) -> Shown {
+        match self.pair {
+            _ if self.has_commit_beyond(log) => Shown::Committed,
+            Some((pair, last)) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
+            _ => Shown::Covered,
+        }
     }
 
     /// Whether it holds committed records that this log is known never to have had.
@@ -175,7 +184,15 @@ impl Leader {
         } else {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
-            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+            let Some(follower) = self.follower(follower) else { return };
+            follower.cut = Some(Box::new(Cut { session, history, since: cx.now.at }));
+            if let Some(((pair, _), _)) =
+                theirs.pair.zip(differs_from).filter(|((pair, _), from)| *from < pair.end)
+            {
+                follower.shown = Shown::Beyond(pair);
+            }
+            self.release_cuts(cx);
+            self.watch(cx);
         }
     }
 

@@ -1,9 +1,8 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
-//! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
-//! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
-//! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
-//! if it is ever told to drop them.
+//! A write is *committed* once every copy that counts has synced it and knows that we have, and the high watermark then passes
+//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* at
+//! once, unless a copy has given no [waiver](crate::pair), and must first sync that high watermark too.
 
 mod confirm;
 mod deletion;
@@ -14,6 +13,7 @@ mod in_sync;
 mod lease;
 mod matching;
 mod overhang;
+mod pairs;
 mod progress;
 mod retries;
 mod sessions;
@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, History, SequenceCheck};
+use shoal_storage::{Cutoffs, History, SequenceCheck, Ticket};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -38,6 +38,8 @@ use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
+use crate::pair::Pair;
+use crate::role::Memory;
 use crate::usage::UsageCounter;
 
 pub struct Leader {
@@ -47,6 +49,9 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
+    pub pair: Option<Pair>,
+    /// Our own waiver holds once this is synced.
+    waiver: Option<Ticket>,
     elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
@@ -57,7 +62,7 @@ pub struct Leader {
     min_isr: usize,
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
-    /// Every copy that counts has synced a high watermark of at least this.
+    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
     pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
@@ -67,6 +72,7 @@ pub struct Leader {
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<Box<InSyncProposal>>,
     asked: Asked,
+    asked_for_cut: Asked,
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
     settled_start: SettledStart,
@@ -94,13 +100,14 @@ impl Leader {
         cx: &mut Context,
         id: PartitionId,
         epoch: LeaderEpoch,
-        committed_within: Option<Reach>,
+        Memory { committed_within, pair }: Memory,
     ) -> Self {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
         cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
+        let waiver = cx.note_waiver(id, epoch_start).then(|| cx.store.written());
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
@@ -111,6 +118,8 @@ impl Leader {
             epoch,
             epoch_start,
             committed_within,
+            pair: pair.map(|it| Pair { end: it.end.min(epoch_start), ..it }),
+            waiver,
             elected_at: cx.now.at,
             version: 0,
             safe_isr: usize::MAX,
@@ -124,6 +133,7 @@ impl Leader {
             renewals: Renewals::default(),
             proposal: None,
             asked: Asked::default(),
+            asked_for_cut: Asked::default(),
             expired: Cutoffs::default(),
             settled_start: SettledStart::default(),
             own_promise: OwnPromise::default(),
@@ -175,10 +185,28 @@ impl Leader {
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }
+        self.review_waiver(cx);
+        self.release_cuts(cx);
+        if self.pinned(cx) > cx.log(self.id).committed() {
+            self.commit(cx, self.pinned(cx));
+        }
         self.advance(cx);
-        self.tell_high_watermark(cx);
+        self.tell_high_watermark(cx, Progress::counts);
         self.finish_confirmations(cx);
         self.watch(cx);
+    }
+
+    fn review_waiver(&mut self, cx: &mut Context) {
+        if self.waiver.is_some() != cx.waives(self.id) {
+            let committed = cx.log(self.id).committed();
+            self.waiver =
+                cx.note_waiver(self.id, self.epoch_start.max(committed)).then(|| cx.store.written());
+            self.save_commit(cx);
+        }
+    }
+
+    fn has_waived(&self, cx: &Context) -> bool {
+        self.waiver.is_some_and(|ticket| ticket <= cx.store.synced())
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -276,6 +304,7 @@ impl Leader {
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
         self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
+        self.tell_own_sync(cx);
         self.advance(cx);
     }
 
@@ -284,12 +313,12 @@ impl Leader {
         self.advance(cx);
     }
 
-    /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
+    /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
     fn advance(&mut self, cx: &mut Context) {
         if self.isr_size() < self.safe_isr {
             return;
         }
-        let held = self.held_by_all(|copy| copy.records.synced);
+        let held = self.held_by_all(self.own.records.synced, |copy| copy.paired.synced);
         if held > cx.log(self.id).committed() {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
@@ -298,27 +327,36 @@ impl Leader {
                 self.extend_lease(round);
             }
         }
-        let known = self.held_by_all(|copy| copy.high_watermark.synced);
+        let own =
+            if self.has_waived(cx) { Some(held) } else { self.own.high_watermark.synced.min(Some(held)) };
+        let known = self.held_by_all(own, |copy| copy.high_watermark.synced);
         if known > self.acknowledged {
             (self.acknowledged, self.stuck) = (known, false);
             self.acknowledge(cx);
         }
     }
 
-    fn held_by_all(&self, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
+    fn held_by_all(&self, own: Option<Offset>, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
         let counted = self.followers.iter().filter(|follower| follower.counts());
-        counted.map(|follower| synced(&follower.durability)).fold(synced(&self.own), Option::min).unwrap_or(0)
+        counted.map(|follower| synced(&follower.durability)).fold(own, Option::min).unwrap_or(0)
     }
 
-    /// Raises the high watermark, and has every copy sync it.
+    /// Raises the high watermark. The copies with a waiver sync it with the next batch, or after the next review.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
-        cx.store.save_commit(self.id);
-        cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, high_watermark));
         cx.notices.push_back(Notice::Readable(self.id));
-        self.own.high_watermark.owe(high_watermark, cx.now.at);
-        self.tell_high_watermark(cx);
+        if !self.has_waived(cx) {
+            self.save_commit(cx);
+        }
+        self.tell_high_watermark(cx, Progress::needs_high_watermark);
+        self.watch(cx);
+    }
+
+    fn save_commit(&mut self, cx: &mut Context) {
+        let saved = cx.store.save_commit(self.id);
+        cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
+        self.own.high_watermark.owe(saved, cx.now.at);
     }
 
     fn lacks_replicas(&self) -> bool {
@@ -354,6 +392,7 @@ impl Leader {
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_overhang(cx);
+        cx.store.save_commit(self.id);
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));

@@ -21,7 +21,7 @@ impl Leader {
             Feed::Unfit { end, .. } if follower.standing == Standing::Trusted => end.min(self.epoch_start),
             _ => self.epoch_start,
         };
-        let from = inherited_end.max(log.committed());
+        let from = inherited_end.max(log.committed()).max(self.pinned(cx));
         (follower.is_full && follower.live && follower.is_in_sync() && from < log.end()).then_some(from)
     }
 

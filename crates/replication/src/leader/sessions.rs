@@ -26,11 +26,21 @@ impl Leader {
         session: Session,
         said: FromFollower,
     ) {
-        let log = cx.log(self.id);
+        let (log, own_synced) = (cx.log(self.id), self.own.records.synced.unwrap_or(0));
         let Some(follower) = self.follower(from) else { return };
         match said {
             FromFollower::Synced(synced) if follower.was_sent(session, synced) => {
                 follower.durability.records.reach(synced, log.end(), cx.now.at);
+            }
+            FromFollower::Paired(paired) if follower.was_sent(session, paired) => {
+                if follower.durability.records.synced < Some(paired) {
+                    follower.durability.records.reach(paired, log.end(), cx.now.at);
+                }
+                follower.durability.paired.reach(paired, own_synced, cx.now.at);
+                self.advance(cx);
+            }
+            FromFollower::Waived if follower.was_sent(session, 0) => {
+                follower.durability.high_watermark.reach(Offset::MAX, 0, cx.now.at);
                 self.advance(cx);
             }
             FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
@@ -38,7 +48,10 @@ impl Leader {
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
                 self.advance(cx);
             }
-            FromFollower::Synced(_) | FromFollower::Saved(_) => {}
+            FromFollower::Synced(_)
+            | FromFollower::Paired(_)
+            | FromFollower::Waived
+            | FromFollower::Saved(_) => {}
             FromFollower::Deleted(start) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start))
             }
@@ -54,6 +67,7 @@ impl Leader {
                     self.begin_matching(cx, from, session, position);
                     self.handle_shown(cx, from, session, shown);
                 }
+                self.release_cuts(cx);
             }
             FromFollower::Leave(position) => {
                 follower.open_at(session, position, log);
@@ -61,6 +75,7 @@ impl Leader {
                     follower.feed = Feed::Unfit { session, end: position.end };
                     self.learn_high_watermark(cx, position);
                 }
+                self.release_cuts(cx);
             }
             FromFollower::Damaged => {
                 follower.open(session);
@@ -92,10 +107,12 @@ impl Leader {
         self.begin_streaming(cx, with, session, theirs);
         let (cutoffs, purged) = self.compare_deletions(cx, with, theirs);
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
-        let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
+        let high_watermark = cx.log(id).committed();
+        let begin = FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
-        self.tell_high_watermark(cx);
+        self.tell_own_sync(cx);
+        self.tell_high_watermark(cx, Progress::counts);
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
@@ -135,6 +152,7 @@ impl Leader {
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
             (follower.matching, follower.feed, follower.deletions) = (None, Feed::None, None);
+            follower.cut = None;
         }
     }
 
@@ -166,10 +184,24 @@ impl Leader {
             .any(|f| f.live && f.standing == Standing::Suspect && f.stranded_at >= Some(committed))
     }
 
-    /// To the followers that count. The others, and any that is still catching up, hear it with their next batch.
-    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
+    pub(super) fn tell_own_sync(&mut self, cx: &mut Context) {
+        let Some(synced) = self.own.records.synced else { return };
+        for follower in self.followers.iter_mut().filter(|it| it.durability.paired.synced < Some(synced)) {
+            if let Feed::Streaming { session, .. } | Feed::Ended { session, .. } = follower.feed
+                && let Some(peer) = cx.links.peer(follower.broker)
+            {
+                peer.send_timed(cx.now.at, session, FromLeader::Synced(synced));
+            }
+            if synced > cx.log(self.id).committed() {
+                follower.durability.paired.owe(synced, cx.now.at);
+            }
+        }
+    }
+
+    /// The others, and any that is still catching up, hear it with their next batch.
+    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context, whom: impl Fn(&Progress) -> bool) {
         let high_watermark = cx.log(self.id).committed();
-        for follower in self.followers.iter_mut().filter(|follower| follower.counts()) {
+        for follower in self.followers.iter_mut().filter(|follower| whom(follower)) {
             if !self.waiting.is_empty() && follower.durability.high_watermark.synced < Some(high_watermark) {
                 follower.durability.high_watermark.owe(high_watermark, cx.now.at);
             }
@@ -179,7 +211,7 @@ impl Leader {
                 && std::mem::replace(told, high_watermark) < high_watermark
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
-                peer.send_high_watermark(cx.now.at, *session, high_watermark);
+                peer.send_timed(cx.now.at, *session, FromLeader::Committed(high_watermark));
             }
         }
     }
@@ -188,12 +220,14 @@ impl Leader {
 impl Progress {
     fn open(&mut self, session: Session) {
         (self.matching, self.feed, self.deletions) = (None, Feed::None, Some(Deletions::new(session)));
+        self.cut = None;
         self.durability.forget();
         self.would_cut.take_if(|told_in| *told_in != session);
     }
 
     fn open_at(&mut self, session: Session, theirs: Position, log: &Log) {
         self.open(session);
+        self.shown = theirs.shows_to(log);
         (self.is_full, self.is_damaged) = (theirs.is_full, theirs.is_damaged || self.would_cut.is_some());
         // What we have deleted at those offsets were other records.
         self.deletions.take_if(|_| theirs.has_parted_from(log) && theirs.has_commit_beyond(log));

@@ -139,9 +139,9 @@ impl Peer {
         }
     }
 
-    /// Writes wait for the answer as they do for that to a batch, so it is timed in the same way.
-    pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
-        self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
+    /// Writes may wait for the answer as they do for that to a batch, so it is timed in the same way.
+    pub fn send_timed(&mut self, now: Moment, session: Session, message: FromLeader) {
+        self.send_on_credit(now, session, message);
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
     }
 

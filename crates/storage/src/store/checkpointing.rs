@@ -158,6 +158,7 @@ impl Store {
             provenances: (self.logs.iter().map(|(&id, log)| (id, log.provenance())))
                 .filter(|it| it.1 != Provenance::default())
                 .collect(),
+            waivers: self.logs.iter().map(|(&id, log)| (id, log.waived_until())).collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo);
         if self.should_shrink_journal() {

@@ -89,6 +89,7 @@ impl Store {
             logs,
             further_damage,
             provenances,
+            waivers,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -126,12 +127,9 @@ impl Store {
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
-        for (id, provenance) in provenances {
-            store
-                .logs
-                .get_mut(&id)
-                .into_iter()
-                .for_each(|log| _ = log.apply(&Change::Provenance(provenance.into())));
+        let provenances = provenances.into_iter().map(|(id, it)| (id, Change::Provenance(it.into())));
+        for (id, change) in provenances.chain(waivers.into_iter().map(|(id, it)| (id, Change::Waive(it)))) {
+            store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
         }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
