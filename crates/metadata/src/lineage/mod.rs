@@ -148,8 +148,8 @@ impl Lineage {
     pub fn may_have_outvoted(&self, epoch: Option<LeaderEpoch>, reach: Reach) -> bool {
         self.after(epoch).any(|recovery| match *recovery {
             Recovery::ElectionWithout { winner } => winner < reach,
-            Recovery::Override { .. } => true,
-            Recovery::Election { .. } | Recovery::TakeOver => false,
+            Recovery::Override { .. } | Recovery::TakeOver => true,
+            Recovery::Election { .. } => false,
         })
     }
 

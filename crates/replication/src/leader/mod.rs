@@ -392,7 +392,8 @@ impl Leader {
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_overhang(cx);
-        cx.store.save_commit(self.id);
+        let committed = cx.store.save_commit(self.id);
+        cx.store.waive(self.id, cx.log(self.id).waived_until().min(committed.max(self.epoch_start)));
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
