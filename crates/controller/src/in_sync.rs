@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, PartitionId, Sender, mark};
-use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Standing};
+use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Purpose, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -13,8 +13,15 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
     let mut after = before.clone();
     let is_sound = is_sound(draft.image(), &before, leader.id, proposal);
-    if let Some(pin) = proposal.pin.filter(|_| is_sound) {
+    if is_sound && let Purpose::Pin(pin) = proposal.purpose {
         fall_back_on_pair(draft, &mut after, proposal, pin);
+    } else if is_sound && proposal.purpose == Purpose::MakeWay {
+        for replica in
+            after.replicas.iter_mut().filter(|it| it.broker != leader.id && proposal.names(it.broker))
+        {
+            mark!("controller: a leader makes way for a follower that holds more");
+            (replica.standing, after.leader) = (Standing::Trusted, Some(replica.broker));
+        }
     } else if is_sound {
         for replica in &mut after.replicas {
             let vouched = proposal.names(replica.broker);
@@ -61,10 +68,9 @@ fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &I
     distinct == proposal.members.len()
         && distinct >= partition.least_in_sync()
         && proposal.names(leader)
-        && proposal
-            .members
-            .iter()
-            .all(|&(id, run)| (image.is_live(id) || proposal.pin.is_some()) && image.is_current(id, run))
+        && proposal.members.iter().all(|&(id, run)| {
+            (image.is_live(id) || matches!(proposal.purpose, Purpose::Pin(_))) && image.is_current(id, run)
+        })
 }
 
 /// The version that each copy's last report of damage has led to. A copy reports only while it takes itself for trusted, so

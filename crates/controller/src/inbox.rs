@@ -93,11 +93,10 @@ impl Inbox {
             Request::Resign(led)
             | Request::RenewEpochs(led)
             | Request::ReportLostLeaders { followed: led, .. } => led.len(),
-            Request::MakeWay(led) => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
-            Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportDamage(damaged) | Request::ReportMended(damaged) => damaged.len(),
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),

@@ -195,12 +195,12 @@ impl Controller {
                     }
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
-                Request::MakeWay(led) => leadership::make_way(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
 
                 Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
+                Request::ReportMended(mended) => disks::hear_mended(&mut draft, from.id, mended),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
                 }

@@ -84,8 +84,8 @@ pub enum Request {
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
     /// The sender's clients keep asking for a topic of this name, and there is none.
     ReportMissingTopic(String),
-    /// The sender leads these in these epochs, and each of these followers holds records that may have been acknowledged.
-    MakeWay(Vec<(PartitionId, LeaderEpoch, BrokerId)>),
+    /// These copies were damaged and are whole again, and it never came to a [`Self::ReportDamage`].
+    ReportMended(Vec<PartitionId>),
 }
 
 impl Request {
@@ -111,7 +111,7 @@ impl Request {
     }
 }
 
-/// A leader's wish for a new in-sync set, whose members it vouches for.
+/// A leader's wish for a new in-sync set.
 ///
 /// If `version` is the partition's, the controller raises it whether or not it grants the wish. Once the
 /// leader sees a newer version, it therefore knows that the proposal can no longer take effect.
@@ -121,7 +121,16 @@ pub struct InSyncProposal {
     pub version: u32,
     /// The leader is among them.
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
-    pub pin: Option<Pin>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The members are to be trusted, and the others dropped.
+    Vouch,
+    Pin(Pin),
+    /// The other member is to lead. It holds all that was committed, and more that may have been acknowledged.
+    MakeWay,
 }
 
 /// A leader that is left alone vouches for nobody. The other member that it proposes led an earlier epoch, and said then that
@@ -144,7 +153,7 @@ impl InSyncProposal {
             return true;
         };
         let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
-        self.pin.is_none()
+        self.purpose == Purpose::Vouch
             && partition.in_sync().all(|member| self.names(member))
             && trusted.count() >= topic.config.min_in_sync_of(partition)
     }

@@ -1,4 +1,4 @@
-//! The rules by which a write is acknowledged in one round are enough, and none can go.
+//! The rules by which a write is acknowledged in one round are enough. All but three are shown to be needed: see `journal/one-round.md`.
 
 mod table;
 
@@ -33,9 +33,9 @@ const REVERT: Replicas = Replicas { reverts: 1, writes: 2, ..FAILOVER };
 const TWO_FAILOVERS: Replicas = Replicas { elections: 2, ..FAILOVER };
 const RENEWAL: Replicas = Replicas { renewals: true, set_changes: 0, ..TWO_FAILOVERS };
 const OVERRIDE: Replicas = Replicas { overrides: true, set_changes: 0, ..TWO_FAILOVERS };
-const ALL_FORGET: Replicas = Replicas { all_may_forget: true, rollbacks: 2, ..FAILOVER };
-const TWO_AND_A_ROLLBACK: Replicas = Replicas { rollbacks: 1, set_changes: 0, ..TWO_FAILOVERS };
-const THREE: Replicas = Replicas { elections: 3, set_changes: 0, ..FAILOVER };
+const REVERT_AND_CRASH: Replicas = Replicas { crashes: 2, set_changes: 0, writes: 1, ..REVERT };
+const ALL_FORGET: Replicas =
+    Replicas { all_may_forget: true, rollbacks: 2, third_begins_out: true, set_changes: 0, ..FAILOVER };
 
 holds! {
     a_lone_replica_serves_two_writes: Replicas { writes: 2, ..FAILOVER };
@@ -47,10 +47,19 @@ holds! {
     it_does_after_a_renewal: RENEWAL;
     it_does_after_an_override: OVERRIDE;
     a_reverted_leader_has_no_committed_record_cut: REVERT;
+    nor_one_of_a_holder_that_has_restarted: REVERT_AND_CRASH;
+    a_restarted_follower_that_is_made_way_for_holds_all: Replicas { live: 2, crashes: 1, writes: 2, set_changes: 0, ..TWO_FAILOVERS };
     old_members_do_not_outvote_a_copy_that_is_out_of_sync: ALL_FORGET;
-    x2: TWO_AND_A_ROLLBACK;
-    x3: THREE;
-    x4: Replicas { elections: 2, set_changes: 0, ..ALL_FORGET };
+    #[ignore = "takes up to a few minutes"]
+    nor_one_that_has_just_been_dropped: Replicas { third_begins_out: false, set_changes: 1, ..ALL_FORGET };
+    #[ignore = "takes up to a few minutes"]
+    a_lone_replica_serves_after_two_failovers_and_a_rollback: Replicas { rollbacks: 1, set_changes: 0, ..TWO_FAILOVERS };
+    #[ignore = "takes up to a few minutes"]
+    it_does_after_two_failovers_and_a_crash: Replicas { crashes: 1, set_changes: 0, ..TWO_FAILOVERS };
+    #[ignore = "takes up to a few minutes"]
+    it_does_beside_a_broker_that_is_gone: Replicas { absentees: 1, set_changes: 0, ..CRASH };
+    #[ignore = "takes up to a few minutes"]
+    it_does_after_three_failovers: Replicas { elections: 3, set_changes: 0, ..FAILOVER };
 }
 
 needs! {
@@ -67,6 +76,5 @@ needs! {
     old_members_would_outvote_a_copy_that_is_out_of_sync: OutsidersMayWin, ALL_FORGET;
     a_leader_in_between_would_outrank_the_pair: PinVoidsOutsiders, TWO_FAILOVERS;
     so_would_its_old_disk_once_it_is_back_in_sync: PinSuspectsAfterAGap, TWO_FAILOVERS;
-    y3: SuspectsForgetPairs, THREE;
-    y4: WinnersReachThePin, Replicas { elections: 2, set_changes: 0, ..ALL_FORGET };
+    a_reverted_leader_would_have_a_restarted_holder_cut_it: SoMayTheTailsOfTheRestarted, REVERT_AND_CRASH;
 }

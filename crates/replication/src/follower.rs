@@ -1,12 +1,13 @@
 //! A replica that copies its leader's log.
 
-use shoal_base::{Batch, BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, mark};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, Sender, mark};
 use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
-use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
+use crate::link::confirmations::Point;
+use crate::message::{Compaction, FromFollower, FromLeader, LastWrites, Message, Position, Session};
 use crate::pair::Pair;
 use crate::replacing::become_outdated;
 use crate::safekeeping::{delete_before, may_cut, note_match};
@@ -22,11 +23,6 @@ pub struct Follower {
     saved: Option<Offset>,
     /// Or else acknowledgements do not wait for that.
     waives: bool,
-    /// How far we have synced the log in this session, and how far the leader has.
-    synced: Option<Offset>,
-    leader_synced: Option<Offset>,
-    paired: Option<Offset>,
-    leader_run: Incarnation,
     pub pair: Option<Pair>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
@@ -58,10 +54,6 @@ impl Follower {
             showing_from: None,
             saved: None,
             waives: false,
-            synced: None,
-            leader_synced: None,
-            paired: None,
-            leader_run: cx.image.broker(leader).map(|it| it.incarnation()).unwrap_or_default(),
             pair,
             is_setting_aside: false,
             unfit_bytes: None,
@@ -124,7 +116,7 @@ impl Follower {
         cx.attempts = cx.attempts.wrapping_add(1);
         (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
-        (self.showing_from, self.synced, self.leader_synced, self.paired) = (None, None, None, None);
+        self.showing_from = None;
     }
 
     fn ask_for_batches(&self, cx: &mut Context) {
@@ -165,10 +157,14 @@ impl Follower {
             is_full,
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
-            pair: self
-                .pair
-                .filter(|it| it.matters_to(log))
-                .and_then(|it| Some((it, log.reign_at(it.end - 1)?))),
+            promised: log.promised(),
+            last_writes: match self.pair {
+                Some(pair) if pair.matters_to(log) => log
+                    .reign_at(pair.end - 1)
+                    .map_or(LastWrites::Unknown, |last| LastWrites::Within(pair, last)),
+                None if log.acknowledged_within() > committed => LastWrites::Unknown,
+                _ => LastWrites::NotAcknowledged,
+            },
         }
     }
 
@@ -193,11 +189,7 @@ impl Follower {
                 if self.waives {
                     cx.after_sync(AfterSync::FollowerWaived(self.leader, self.session));
                 }
-                return self.confirm_when_synced(cx);
-            }
-            FromLeader::Synced(end) => {
-                self.leader_synced = Some(end);
-                return self.confirm_pair(cx);
+                return;
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::CarryOn => return self.ask_for_batches(cx),
@@ -209,7 +201,9 @@ impl Follower {
                 self.showing_from = Some(from);
                 return self.show(cx);
             }
-            FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
+            FromLeader::Diverged { history, must_set_aside } => {
+                cut_back(cx, id, cx.log(id).parting_from(&history), must_set_aside)
+            }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
                 // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
@@ -255,7 +249,6 @@ impl Follower {
         if !is_saved {
             self.commit(cx, high_watermark);
         }
-        self.confirm_when_synced(cx);
         Ok(())
     }
 
@@ -327,41 +320,36 @@ impl Follower {
     }
 
     /// A log counts in an epoch only from that epoch's start, and with a stamp that says so. The stamp is
-    /// what ranks logs when every replica has restarted.
-    fn confirm_when_synced(&self, cx: &mut Context) {
+    /// what ranks logs when every replica has restarted. Returns whether the log may be confirmed up to `end`.
+    pub fn stamp_if_level(&self, cx: &mut Context, end: Offset) -> bool {
         let Session { partition, epoch, .. } = self.session;
         let log = cx.log(partition);
-        let end = log.end();
-        if self.epoch_start.is_none_or(|start| end < start) || log.is_outdated() && log.stamp().is_none() {
-            return;
+        if self.epoch_start.is_none_or(|start| !(start..=log.end()).contains(&end))
+            || log.is_outdated() && log.stamp().is_none()
+        {
+            return false;
         }
         if log.stamp() != Some(epoch) {
             cx.store.stamp(partition, epoch);
         }
-        cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
+        true
     }
 
-    pub fn handle_own_sync(&mut self, cx: &mut Context, end: Offset) {
-        self.synced = Some(end);
-        self.confirm_pair(cx);
-        if self.synced > self.leader_synced {
-            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Synced(end)));
+    /// Both disks have the point. Returns whether its session is still open.
+    pub fn pair_with(&mut self, leader: Sender, Point { session, end }: Point) -> bool {
+        let is_open = self.is_in(leader.id, session) && self.has_begun();
+        if is_open {
+            self.pair = Some(Pair { epoch: session.epoch, end, with: leader.id, run: leader.incarnation });
         }
-    }
-
-    fn confirm_pair(&mut self, cx: &mut Context) {
-        if let Some(end) = self.synced.min(self.leader_synced).filter(|&end| Some(end) > self.paired) {
-            self.paired = Some(end);
-            self.pair =
-                Some(Pair { epoch: self.session.epoch, end, with: self.leader, run: self.leader_run });
-            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Paired(end)));
-        }
+        is_open
     }
 }
 
 /// Returns `false` if records must first be set aside.
-fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
-    if !may_cut(cx, id, parting) {
+fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting, must_set_aside: bool) -> bool {
+    if !may_cut(cx, id, parting)
+        || must_set_aside && !cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
+    {
         return false;
     }
     mark!("replication: a follower cuts back its log");

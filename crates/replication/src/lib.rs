@@ -13,6 +13,7 @@
 
 mod catch_up;
 mod comparison;
+mod confirming;
 mod context;
 mod damage;
 mod deleted_topics;

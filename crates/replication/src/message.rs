@@ -21,7 +21,20 @@ pub enum Message {
     Append {
         session: Session,
         high_watermark: Offset,
+        /// Whether its end counts as a `Point`.
+        is_point: bool,
     },
+    /// [Confirm](crate::link::confirmations) your log this far.
+    Point(Session, Offset),
+    /// My own disk has so many of the points that I have sent.
+    Synced(u64),
+    /// Mine has so many of yours, and so many I know to be on both.
+    Confirmed {
+        synced: u64,
+        paired: u64,
+    },
+    /// But not the one of this number.
+    Declined(u64),
     ToFollower(Session, FromLeader),
     ToLeader(Session, FromFollower),
     /// Do you know of an epoch after this one?
@@ -85,8 +98,6 @@ pub enum FromFollower {
     Follow(Position, Fingerprints),
     /// Opens a session only to ask leave to cut a damaged log that cannot be mended.
     Damaged,
-    /// The log is synced this far, and so is its stamp of this epoch.
-    Synced(Offset),
     /// Send no more.
     Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
@@ -97,8 +108,6 @@ pub enum FromFollower {
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
-    /// As `Synced`, and I know that yours is too.
-    Paired(Offset),
     /// In this session acknowledgements need not wait for `Saved`.
     Waived,
 }
@@ -121,8 +130,19 @@ pub struct Position {
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
     pub provenance: Provenance,
-    /// If it reaches beyond the high watermark, with the reign of its last record.
-    pub pair: Option<(Pair, Reign)>,
+    /// See [`Log::promised`](shoal_storage::Log::promised).
+    pub promised: Offset,
+    pub last_writes: LastWrites,
+}
+
+/// What a follower knows of the records above its high watermark.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LastWrites {
+    NotAcknowledged,
+    /// None beyond this pair was acknowledged, whose last record is of this reign.
+    Within(Pair, Reign),
+    /// It has restarted since.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,7 +157,11 @@ pub enum FromLeader {
         clean_before: Offset,
     },
     /// It is not. Cut it where it parts from this.
-    Diverged(History),
+    Diverged {
+        history: History,
+        /// Nobody could say that those records were never committed.
+        must_set_aside: bool,
+    },
     /// What you would need is gone, or has expired: start afresh here.
     Restart {
         start: Offset,
@@ -157,8 +181,6 @@ pub enum FromLeader {
     Ages(Vec<Age>),
     /// Before I can say whether your log is a prefix of mine, show me its batches from here on.
     Show(Offset),
-    /// My own log is synced this far, and so is its stamp of this epoch.
-    Synced(Offset),
     /// The batches that follow may have been compacted.
     Basis(Box<Provenance>),
     /// Your log is not of my generation. Unless mine `is_served`, no reader has got past the skip for which that began.
@@ -184,7 +206,7 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
-            Self::Committed(offset) | Self::Synced(offset) => size_of_val(offset),
+            Self::Committed(offset) => size_of_val(offset),
             _ => 0,
         }
     }

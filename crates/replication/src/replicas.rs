@@ -15,7 +15,9 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
+use crate::inbox::Append;
 use crate::inquiry::{Inquiries, Leftover};
+use crate::link::confirmations::Point;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -60,6 +62,9 @@ pub struct Replicas {
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     jobs: Vec<Job>,
+    /// Both are empty between calls.
+    pub(crate) points: Vec<Point>,
+    pub(crate) appends: Vec<Append>,
 }
 
 impl Replicas {
@@ -116,6 +121,8 @@ impl Replicas {
             must_exit: false,
             credits: Vec::new(),
             jobs: Vec::new(),
+            points: Vec::new(),
+            appends: Vec::new(),
         }
     }
 
@@ -165,6 +172,7 @@ impl Replicas {
         self.set_time(now);
         self.read_storage_notices();
         self.release_synced();
+        self.confirm_to_leaders();
         let health = self.cx.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
@@ -211,7 +219,7 @@ impl Replicas {
         self.inquiries.flush(outputs);
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
-            self.cx.links.flush(outputs);
+            self.cx.links.flush(now.at, &self.cx.store, outputs);
         }
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
@@ -239,18 +247,10 @@ impl Replicas {
         let synced = cx.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
             match then {
-                AfterSync::LeaderHolds(id, epoch, end) => match self.roles.get_mut(&id) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
+                AfterSync::LeaderHolds(id, epoch) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.advance(cx),
                     _ => {}
                 },
-                AfterSync::FollowerHolds(leader, session, end) => {
-                    match self.roles.get_mut(&session.partition) {
-                        Some(Role::Follower(follower)) if follower.is_in(leader, session) => {
-                            follower.handle_own_sync(cx, end);
-                        }
-                        _ => {}
-                    }
-                }
                 AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_save(cx, saved),
                     _ => {}

@@ -1,7 +1,7 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+use shoal_base::{LeaderEpoch, Now, PartitionId};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip, Standing};
 use shoal_storage::Log;
 
@@ -15,11 +15,11 @@ pub struct Asks {
     pub proposals: Vec<InSyncProposal>,
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
     pub renewals: Vec<(PartitionId, LeaderEpoch)>,
-    pub successors: Vec<(PartitionId, LeaderEpoch, BrokerId)>,
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
+    pub mended: Vec<PartitionId>,
     pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
     verified: Vec<(PartitionId, u32)>,
 }
@@ -32,11 +32,11 @@ impl Asks {
         let requests = [
             any(self.proposals, Request::ChangeInSync),
             any(self.resignations, Request::Resign),
-            any(self.successors, Request::MakeWay),
             any(self.renewals, Request::RenewEpochs),
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
+            any(self.mended, Request::ReportMended),
             any(self.skips, Request::GiveUp),
             any(self.verified, Request::ReportVerified),
         ];
@@ -84,6 +84,7 @@ impl Replicas {
     pub(crate) fn review(&mut self, outputs: &mut Vec<Output>) {
         self.cx.links.review(&self.cx.clock);
         self.review_isolation();
+        self.review_synced();
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);

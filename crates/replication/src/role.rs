@@ -72,7 +72,7 @@ impl Role {
         std::mem::replace(self, Self::Superseded { epoch, leader, memory }).end(cx);
     }
 
-    fn memory(&self) -> Memory {
+    pub fn memory(&self) -> Memory {
         match self {
             Self::Leader(leader) => {
                 Memory { committed_within: Some(leader.committed_within), pair: leader.pair }

@@ -294,7 +294,7 @@ impl World {
             partition,
             version: self.image.partition(partition).unwrap().version,
             members,
-            pin: None,
+            purpose: shoal_metadata::Purpose::Vouch,
         }
     }
 

@@ -1,7 +1,7 @@
 //! What a broker does, as leader or follower, on the metadata it has applied.
 
 use super::pairs::{Pair, Shown};
-use super::state::{Leading, Reign, Report, Set, Stamped, State, brokers};
+use super::state::{Leading, Purpose, Reign, Report, Set, Stamped, State, brokers};
 use super::{Replicas, Rule};
 
 const SETS_OF_TWO_OR_MORE: [Set; 4] =
@@ -14,7 +14,7 @@ pub enum Step {
     Write,
     RaiseWatermark(u8),
     Propose(Set),
-    ProposePin(Pair),
+    ProposeWith(u8, Purpose),
     HearRefusal,
     /// One write to the follower's log: a truncation, a record or the stamp. A crash may fall between any two.
     Follow(Stamped),
@@ -77,7 +77,13 @@ impl Replicas {
         if let Some(pair) = self.pair_to_pin(&state.brokers[leader], &view, &reign)
             && leading.proposed.is_none()
         {
-            offer(Step::ProposePin(pair));
+            offer(Step::ProposeWith(pair.with, Purpose::Pin(pair)));
+        }
+        // The controller may elect a trusted follower anyway.
+        for b in brokers().filter(|&b| leading.proposed.is_none() && !view.is_trusted(b)) {
+            if self.makes_way(&view, &state.brokers[leader], &leading.shown, b) {
+                offer(Step::ProposeWith(b as u8, Purpose::MakeWay(b as u8)));
+            }
         }
         if leading.proposed.is_some() {
             offer(Step::HearRefusal);
@@ -133,14 +139,14 @@ impl Replicas {
             (Step::Propose(set), Some(leading), _) => {
                 leading.proposed = Some(set);
                 if self.would_accept(set, &view, &latest) {
-                    state.proposal = Some((set, None));
+                    state.proposal = Some((set, Purpose::Vouch));
                 }
             }
-            (Step::ProposePin(pair), Some(leading), _) => {
-                let set = [0, 1, 2].map(|b| b == broker || b == usize::from(pair.with));
+            (Step::ProposeWith(other, purpose), Some(leading), _) => {
+                let set = [0, 1, 2].map(|b| b == broker || b == usize::from(other));
                 leading.proposed = Some(set);
                 if self.would_accept(set, &view, &latest) {
-                    state.proposal = Some((set, Some(pair)));
+                    state.proposal = Some((set, purpose));
                 }
             }
             (Step::HearRefusal, Some(leading), _) if view.version == latest.version => {

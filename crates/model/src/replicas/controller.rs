@@ -1,7 +1,7 @@
 //! What the controller may commit. Each step adds one view to the metadata log.
 
 use super::pairs::Pair;
-use super::state::{Set, Stamped, Standing, State, View, brokers};
+use super::state::{Purpose, Set, Stamped, Standing, State, View, brokers};
 use super::{Replicas, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,8 +29,9 @@ impl Replicas {
         let may_elect = state.used.elections < self.elections;
         let may_change_set = state.used.set_changes < self.set_changes;
         match state.proposal {
-            Some((_, Some(pair))) => offer(Step::Pin(pair)),
-            Some((set, None)) if may_change_set => offer(Step::Accept(set)),
+            Some((_, Purpose::Pin(pair))) => offer(Step::Pin(pair)),
+            Some((_, Purpose::MakeWay(broker))) if may_elect => offer(Step::ElectTrusted(broker.into())),
+            Some((set, Purpose::Vouch)) if may_change_set => offer(Step::Accept(set)),
             _ => {}
         }
         if may_elect && self.renewals && view.leader.is_some() {

@@ -130,7 +130,7 @@ impl Replicas {
                 view.standings[broker] == Standing::Suspect && self.keeps(Rule::ForgetfulWhileSuspect);
             it.forgetful &= !is_recorded || is_suspect || view.gone[broker];
             // A reverted leader may vouch for it.
-            it.is_excused |= self.reverts > 0 && !view.is_trusted(broker);
+            it.is_excused |= self.reverts > 0 && !view.is_member(broker);
         }
         for reign in state.reigns.iter_mut().filter(|it| it.epoch < state.forced_in) {
             (reign.watermark, reign.pinned) = (0, 0);

@@ -87,6 +87,8 @@ pub enum Rule {
     CutsSpareThePairs,
     /// It has a trusted follower cut into its pair only if the other replica of that pair denies having committed it.
     PairsMayBeCommitted,
+    /// Nor does it cut a restarted follower whose log outranks its own, unless a trusted replica denies that. It makes way for either.
+    SoMayTheTailsOfTheRestarted,
     /// A pair is pinned only while the same run of the other replica is on record...
     PairsAreWithARun,
     /// ...if it is not void...
@@ -182,7 +184,7 @@ impl Model for Replicas {
         // A loss shows only between two leaders, so there is nothing to find once the last is alone.
         if state.used.elections == self.elections
             && !state.has_a_lagging_leader()
-            && !state.has_an_unsettled_leader()
+            && !(self.pairs && state.has_an_unsettled_leader())
         {
             return;
         }
@@ -211,8 +213,9 @@ impl Model for Replicas {
             !it.pairs || state.pairs_cover_what_was_committed()
         });
         if self.reverts > 0 {
-            // A reverted leader lacks records. It must not take them from the others.
-            return vec![covered];
+            return vec![Property::always("no member cuts what was committed", |_, state: &State| {
+                state.members_keep_what_was_committed()
+            })];
         } else if self.all_may_forget {
             return vec![Property::always("no copy is outvoted", |_, state: &State| !state.has_outvoted)];
         }

@@ -3,7 +3,7 @@
 //! A follower confirms a record only once it knows that its leader has synced it too. It keeps that as its [`Pair`]. Left
 //! alone, it has the other replica of its pair put on record as the only other member, and may then serve those records.
 
-use super::state::{Broker, Log, Reign, Stamped, Standing, State, View, brokers};
+use super::state::{Broker, Log, Reach, Reign, Stamped, Standing, State, View, brokers};
 use super::{Replicas, Rule};
 
 /// The log is synced this far, with the stamp of this epoch, both here and by this run of that epoch's leader.
@@ -23,6 +23,8 @@ pub enum Shown {
     /// The leader holds all of its pair, or it has none.
     Covered,
     Beyond(Pair),
+    /// It has restarted, and has records that the leader lacks.
+    Unsure(Reach),
     /// The leader lacks what it has committed.
     Committed,
 }
@@ -53,36 +55,56 @@ impl Replicas {
                     leading.shown[b] = match it.pair.filter(|pair| lacks(pair.end)) {
                         _ if self.reverts > 0 && lacks(state.committed_by(b)) => Shown::Committed,
                         Some(pair) => Shown::Beyond(pair),
+                        None if it.pair.is_none() && it.incarnation > 0 && lacks(it.written.log.end()) => {
+                            let is_pure = it.written.log.last() == Some(&it.written.stamp);
+                            Shown::Unsure(if is_pure {
+                                (it.written.stamp, it.written.log.end())
+                            } else {
+                                (0, 0)
+                            })
+                        }
                         None => Shown::Covered,
                     };
                 }
             }
             for b in brokers().filter(|&b| !reign.log.starts_with(&state.brokers[b].written.log)) {
-                reign.cuts[b] |= self.may_cut(&view, me.pair, &leading.shown, b);
+                reign.cuts[b] |= self.may_cut(&view, &me, &leading.shown, b);
             }
             (state.brokers[leader].leading, state.reigns[place]) = (Some(leading), reign);
         }
     }
 
-    fn may_cut(&self, view: &View, own: Option<Pair>, shown: &[Shown; 3], follower: usize) -> bool {
+    fn may_cut(&self, view: &View, me: &Broker, shown: &[Shown; 3], follower: usize) -> bool {
         let are_void = view.pairs_from == view.epoch;
         let rests_on_it = |other: usize| match shown[other] {
             Shown::Nothing | Shown::Committed => true,
-            Shown::Covered => false,
+            Shown::Covered | Shown::Unsure(_) => false,
             Shown::Beyond(pair) => usize::from(pair.with) == follower,
         };
         let mut others = brokers().filter(|&b| b != follower && view.is_trusted(b) && !view.is_led_by(b));
         if !are_void && others.any(rests_on_it) && self.keeps(Rule::CutsSpareThePairs) {
             return false;
         }
-        match shown[follower] {
-            Shown::Nothing | Shown::Committed => false,
-            Shown::Beyond(pair) if view.is_trusted(follower) && self.keeps(Rule::PairsMayBeCommitted) => {
+        !matches!(shown[follower], Shown::Nothing | Shown::Committed)
+            && !self.makes_way(view, me, shown, follower)
+    }
+
+    /// Whether the follower has records that may have been committed with a copy of the leader's that has since gone back.
+    pub(super) fn makes_way(&self, view: &View, me: &Broker, shown: &[Shown; 3], follower: usize) -> bool {
+        match (shown[follower], me.needed) {
+            _ if brokers().any(|b| view.is_trusted(b) && shown[b] == Shown::Covered) => false,
+            (Shown::Beyond(pair), _)
+                if view.is_trusted(follower) && self.keeps(Rule::PairsMayBeCommitted) =>
+            {
                 let with = usize::from(pair.with);
-                let is_denied = shown[with] == Shown::Covered || view.is_led_by(with) && are_void;
-                own >= Some(pair) || is_denied && view.incarnations[with] == pair.run
+                let is_denied =
+                    shown[with] == Shown::Covered || view.is_led_by(with) && pair.epoch < view.pairs_from;
+                me.pair < Some(pair) && !(is_denied && view.incarnations[with] == pair.run)
             }
-            _ => true,
+            (Shown::Unsure(reach), Some(needed)) if self.keeps(Rule::SoMayTheTailsOfTheRestarted) => {
+                reach > needed && reach.0 < view.epoch && (reach.0 == needed.0 || reach.0 >= view.pin.0)
+            }
+            _ => false,
         }
     }
 
@@ -181,7 +203,10 @@ impl State {
         let Some(last) = self.reigns.last().filter(|it| it.epoch == self.latest().epoch) else {
             return false;
         };
-        let is_open = |it: &Broker| it.pair.is_some_and(|pair| pair.epoch < last.epoch && pair.end > 0);
+        let is_open = |it: &Broker| {
+            it.pair.is_some_and(|pair| pair.epoch < last.epoch && pair.end > 0)
+                || !last.log.starts_with(&it.written.log)
+        };
         last.pinned == 0 && self.brokers.iter().any(is_open)
     }
 
@@ -193,6 +218,11 @@ impl State {
             let known = it.pair.map_or(0, |pair| pair.end).max(self.committed_by(b));
             self.is_committed_within(&it.written.log.prefix(known))
         })
+    }
+
+    /// A reverted leader lacks records. It must not take them from the others.
+    pub fn members_keep_what_was_committed(&self) -> bool {
+        self.brokers.iter().all(|it| it.is_excused || self.is_committed_within(&it.written.log))
     }
 
     pub fn members_have_synced_what_is_pinned(&self) -> bool {

@@ -100,6 +100,13 @@ pub struct Progress {
     pub damaged: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    Vouch,
+    Pin(Pair),
+    MakeWay(u8),
+}
+
 /// All that one leader has written and committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reign {
@@ -148,7 +155,7 @@ pub struct State {
     pub views: List<View, 14>,
     pub reigns: List<Reign, 6>,
     /// A proposal on its way that the controller would accept.
-    pub proposal: Option<(Set, Option<Pair>)>,
+    pub proposal: Option<(Set, Purpose)>,
     /// An election has given up a committed record that a replica still had.
     pub has_outvoted: bool,
     /// Nothing is promised of the epochs before an override.

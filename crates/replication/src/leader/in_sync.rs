@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_base::{Lag, Moment, mark};
-use shoal_metadata::{Duty, InSyncProposal, Standing, Task};
+use shoal_metadata::{Duty, InSyncProposal, Purpose, Standing, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
@@ -31,6 +31,7 @@ enum Fitness {
 impl Leader {
     /// Returns whether anything is still outstanding.
     pub fn review(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
+        self.review_progress(cx);
         let lags: SmallVec<[_; 4]> = self.followers.iter().map(|follower| lag(cx, follower)).collect();
         if self.proposal.is_none() {
             self.rethink(cx, &lags);
@@ -173,8 +174,12 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        self.proposal =
-            Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members, pin: None }));
+        self.proposal = Some(Box::new(InSyncProposal {
+            partition: self.id,
+            version: self.version,
+            members,
+            purpose: Purpose::Vouch,
+        }));
         self.asked = Asked::default();
     }
 

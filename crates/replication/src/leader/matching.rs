@@ -13,7 +13,7 @@ use super::Leader;
 use super::pairs::{Cut, Shown};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::{Fingerprint, Fingerprints};
-use crate::message::{FromLeader, Message, Position, Session};
+use crate::message::{FromLeader, LastWrites, Message, Position, Session};
 
 /// A comparison of batches that is under way. The session carries none meanwhile.
 pub struct Matching {
@@ -72,9 +72,10 @@ impl Position {
     }
 
     pub(super) fn shows_to(&self, log: &Log) -> Shown {
-        match self.pair {
+        match self.last_writes {
             _ if self.has_commit_beyond(log) => Shown::Committed,
-            Some((pair, last)) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
+            LastWrites::Within(pair, last) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
+            LastWrites::Unknown if self.has_parted_from(log) => Shown::Unsure,
             _ => Shown::Covered,
         }
     }
@@ -185,9 +186,9 @@ impl Leader {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
             let Some(follower) = self.follower(follower) else { return };
-            follower.cut = Some(Box::new(Cut { session, history, since: cx.now.at }));
-            if let Some(((pair, _), _)) =
-                theirs.pair.zip(differs_from).filter(|((pair, _), from)| *from < pair.end)
+            follower.cut = Some(Box::new(Cut { session, theirs, history, since: cx.now.at }));
+            if let LastWrites::Within(pair, _) = theirs.last_writes
+                && differs_from.is_some_and(|from| from < pair.end)
             {
                 follower.shown = Shown::Beyond(pair);
             }

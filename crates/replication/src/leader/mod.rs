@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, History, SequenceCheck, Ticket};
+use shoal_storage::{Cutoffs, History, Log, SequenceCheck, Ticket};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -37,6 +37,7 @@ use self::retries::Doubted;
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};
+use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
 use crate::pair::Pair;
 use crate::role::Memory;
@@ -61,6 +62,8 @@ pub struct Leader {
     /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
     min_isr: usize,
     own: Durability,
+    /// The ends of our log that `own` has yet to reach.
+    unsynced: VecDeque<(Ticket, Offset)>,
     followers: SmallVec<[Progress; 2]>,
     /// Every copy that counts has synced a high watermark of at least this, or has waived that.
     pub acknowledged: Offset,
@@ -72,7 +75,6 @@ pub struct Leader {
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<Box<InSyncProposal>>,
     asked: Asked,
-    asked_for_cut: Asked,
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
     settled_start: SettledStart,
@@ -111,7 +113,7 @@ impl Leader {
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
-        cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
+        cx.after_sync(AfterSync::LeaderHolds(id, epoch));
         cx.notices.push_back(Notice::Elected(id));
         Self {
             id,
@@ -125,6 +127,7 @@ impl Leader {
             safe_isr: usize::MAX,
             min_isr: usize::MAX,
             own: Durability::default(),
+            unsynced: VecDeque::from([(cx.store.written(), epoch_start)]),
             followers: SmallVec::new(),
             acknowledged: 0,
             waiting: VecDeque::new(),
@@ -133,7 +136,6 @@ impl Leader {
             renewals: Renewals::default(),
             proposal: None,
             asked: Asked::default(),
-            asked_for_cut: Asked::default(),
             expired: Cutoffs::default(),
             settled_start: SettledStart::default(),
             own_promise: OwnPromise::default(),
@@ -188,7 +190,10 @@ impl Leader {
         self.review_waiver(cx);
         self.release_cuts(cx);
         if self.pinned(cx) > cx.log(self.id).committed() {
+            // They are committed as of the pair's epoch.
+            let within = self.committed_within;
             self.commit(cx, self.pinned(cx));
+            self.committed_within = within;
         }
         self.advance(cx);
         self.tell_high_watermark(cx, Progress::counts);
@@ -284,7 +289,7 @@ impl Leader {
                 if *sent != base_offset {
                     peer.fall_further_behind(now, batch.len() + BATCH_OVERHEAD);
                 } else if peer.has_room() {
-                    peer.send_batch(now, *session, high_watermark, &batch);
+                    peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
                 } else {
                     mark!("replication: a link's window is full");
@@ -296,16 +301,43 @@ impl Leader {
             cx.store.demand_receipt();
         }
         cx.store.append(cx.now, self.id, batch);
-        cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
+        self.unsynced.push_back((cx.store.written(), end));
+        // Otherwise the confirmation of a follower comes later.
+        if self.safe_isr == 1 {
+            cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch));
+        }
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
         self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
     }
 
-    pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
-        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
-        self.tell_own_sync(cx);
+    pub fn handle_synced(&mut self, now: Moment, log: &Log, from: BrokerId, Point { session, end }: Point) {
+        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
+            && follower.durability.records.synced <= Some(end)
+        {
+            follower.durability.records.reach(end, log.end(), now);
+        }
+    }
+
+    pub fn handle_paired(&mut self, cx: &mut Context, from: BrokerId, point @ Point { session, end }: Point) {
+        self.handle_synced(cx.now.at, cx.log(self.id), from, point);
+        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end)) {
+            follower.durability.paired.reach(end, end, cx.now.at);
+            self.advance(cx);
+        }
+    }
+
+    /// A follower owes its pair only once our own disk has done its part.
+    fn review_progress(&mut self, cx: &mut Context) {
         self.advance(cx);
+        let Some(synced) = self.own.records.synced.filter(|&it| it > cx.log(self.id).committed()) else {
+            return;
+        };
+        for Durability { records, paired, .. } in self.followers.iter_mut().map(|it| &mut it.durability) {
+            if paired.synced < records.synced.min(Some(synced)) {
+                paired.owe(synced, cx.now.at);
+            }
+        }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
@@ -314,7 +346,10 @@ impl Leader {
     }
 
     /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
-    fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context) {
+        while let Some((_, end)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= cx.store.synced()) {
+            self.own.records.reach(end, self.unsynced.back().map_or(end, |&(_, last)| last), cx.now.at);
+        }
         if self.isr_size() < self.safe_isr {
             return;
         }

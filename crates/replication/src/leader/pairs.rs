@@ -4,19 +4,19 @@
 //!   members have then synced those records, so they are committed.
 //! - **It has no log cut on which the pair of a trusted follower may rest.** If that follower stays silent, it has the epoch
 //!   renewed, which voids all pairs.
-//! - **It makes way for a trusted follower whose pair it lacks,** unless the leader of that time denies having committed it.
-//!   Those records may have been acknowledged, and our machine been put back with its memory.
+//! - **It makes way for a follower with records that may have been acknowledged,** since our machine may have been put back with
+//!   its memory. That is seldom needed: any trusted replica that is sure, or the leader of that time, can deny that they were.
 
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, mark};
-use shoal_metadata::{InSyncProposal, Pin, Standing, Task};
+use shoal_metadata::{InSyncProposal, Lineage, Pin, Purpose, Standing, Task};
 use shoal_storage::History;
 
 use super::Leader;
 use super::progress::Progress;
 use crate::context::{Asked, Context};
-use crate::message::{FromLeader, Message, Session};
+use crate::message::{FromLeader, Message, Position, Session};
 use crate::pair::Pair;
 use crate::patience::{NEW_SESSION, SLOW};
 use crate::review::Asks;
@@ -28,6 +28,8 @@ pub enum Shown {
     /// We hold all of its pair, or it has none.
     Covered,
     Beyond(Pair),
+    /// It has restarted, and has records that we lack.
+    Unsure,
     /// We lack what it knows to be committed.
     Committed,
 }
@@ -35,6 +37,7 @@ pub enum Shown {
 /// A follower waits to be told where its log parts from ours.
 pub struct Cut {
     pub session: Session,
+    pub theirs: Position,
     pub history: History,
     pub since: Moment,
 }
@@ -72,14 +75,17 @@ impl Leader {
                 && cx.image.is_current(pair.with, pair.run)
                 && !cx.image.is_gone(pair.with)
         };
+        let Some(pair) = self.pair.filter(is_valid) else { return };
+        self.propose_with(cx, pair.with, Purpose::Pin(Pin { paired_in: pair.epoch, end: pair.end }));
+    }
+
+    fn propose_with(&mut self, cx: &Context, broker: BrokerId, purpose: Purpose) {
         // Writes wait for whoever has been proposed until a controller has answered.
-        let Some(pair) = self.pair.filter(is_valid).filter(|_| cx.controller.is_some()) else { return };
-        let Some(other) = self.follower(pair.with) else { return };
+        let Some(other) = self.follower(broker).filter(|_| cx.controller.is_some()) else { return };
         other.joining = !other.is_in_sync();
-        let members = [(cx.me.id, cx.me.incarnation), (pair.with, pair.run)].into_iter().collect();
-        let pin = Some(Pin { paired_in: pair.epoch, end: pair.end });
+        let members = [(cx.me.id, cx.me.incarnation), (broker, other.incarnation)].into_iter().collect();
         self.proposal =
-            Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members, pin }));
+            Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members, purpose }));
         self.asked = Asked::default();
     }
 
@@ -87,34 +93,40 @@ impl Leader {
     pub(super) fn release_cuts(&mut self, cx: &mut Context) {
         for at in 0..self.followers.len() {
             let follower = &self.followers[at];
-            if follower.cut.is_some()
-                && self.resting_on(cx, follower.broker).next().is_none()
-                && self.undenied_pair(cx, follower).is_none()
+            let Some(cut) = &follower.cut else { continue };
+            let is_undenied = self.may_hold_acknowledged(cx, follower, cut.theirs);
+            if self.resting_on(cx, follower.broker).next().is_none()
+                && !(is_undenied && self.could_succeed(cx, follower, cut.theirs))
             {
                 let follower = &mut self.followers[at];
-                let Cut { session, history, .. } = *follower.cut.take().expect("it waits");
-                cx.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Diverged(history)));
+                let Cut { session, theirs, history, .. } = *follower.cut.take().expect("it waits");
+                let diverged =
+                    FromLeader::Diverged { history, must_set_aside: is_undenied && !theirs.is_full };
+                cx.links.send(follower.broker, &Message::ToFollower(session, diverged));
             }
         }
     }
 
     /// Turns to the controller for a cut that waits in vain.
-    pub(super) fn review_cuts(&mut self, cx: &Context, asks: &mut Asks) {
-        for follower in &self.followers {
-            let Some(cut) = follower.cut.as_ref().filter(|_| follower.live) else { continue };
-            let is_silent = |it: &Progress| !it.live || cx.clock.since(cut.since) >= SLOW;
-            if let Some(pair) = self.undenied_pair(cx, follower) {
-                if self.other_of(pair).is_none_or(is_silent) && self.asked_for_cut.again(cx) {
-                    asks.successors.push((self.id, self.epoch, follower.broker));
-                }
-            } else if self
-                .resting_on(cx, follower.broker)
-                .any(|it| is_silent(it) && self.undenied_pair(cx, it).is_none())
-                && self.asked_for_cut.again(cx)
-            {
-                mark!("replication: a leader has pairs voided, in order to have a log cut");
-                asks.renewals.push((self.id, self.epoch));
-            }
+    pub(super) fn review_cuts(&mut self, cx: &mut Context, asks: &mut Asks) {
+        self.release_cuts(cx);
+        let waiting =
+            || self.followers.iter().filter(|it| it.live).filter_map(|it| Some((it, it.cut.as_ref()?)));
+        let Some(since) = waiting().map(|(_, cut)| cut.since).min() else { return };
+        let may_call = |it: &Progress| {
+            it.live && it.standing == Standing::Trusted && it.cut.is_none() && it.shown != Shown::Covered
+        };
+        if self.proposal.is_some() || self.followers.iter().any(may_call) && cx.clock.since(since) < SLOW {
+            return;
+        }
+        let successor = waiting().find(|(it, cut)| {
+            self.may_hold_acknowledged(cx, it, cut.theirs) && self.could_succeed(cx, it, cut.theirs)
+        });
+        if let Some((successor, _)) = successor {
+            self.propose_with(cx, successor.broker, Purpose::MakeWay);
+        } else if self.asked.again(cx) {
+            mark!("replication: a leader has pairs voided, in order to have a log cut");
+            asks.renewals.push((self.id, self.epoch));
         }
     }
 
@@ -124,24 +136,50 @@ impl Leader {
         let may_rest = move |it: &&Progress| match it.shown {
             _ if are_void || it.broker == broker || it.standing != Standing::Trusted => false,
             Shown::Nothing | Shown::Committed => true,
-            Shown::Covered => false,
+            Shown::Covered | Shown::Unsure => false,
             Shown::Beyond(pair) => pair.with == broker,
         };
         self.followers.iter().filter(may_rest)
     }
 
-    /// The pair of a follower that waits to be cut and could lead instead, if it may have been committed without us.
-    fn undenied_pair(&self, cx: &Context, follower: &Progress) -> Option<Pair> {
-        let Shown::Beyond(pair) = follower.shown else { return None };
-        let is_void = Some(pair.epoch) < cx.image.lineage(self.id).and_then(|it| it.pairs_from);
-        let is_denied = self.pair.map(Pair::rank) >= Some(pair.rank())
-            || self.other_of(pair).is_some_and(|it| it.shown == Shown::Covered)
-            || (pair.with, pair.run) == (cx.me.id, cx.me.incarnation) && is_void;
-        let could_lead = follower.standing == Standing::Trusted && cx.may(follower.broker, Task::Lead);
-        (follower.cut.is_some() && could_lead && !is_denied).then_some(pair)
+    /// Whether records that the follower is to cut may have been committed with a copy of ours that has since gone back.
+    fn may_hold_acknowledged(&self, cx: &Context, follower: &Progress, theirs: Position) -> bool {
+        let lineage = cx.image.lineage(self.id);
+        let covered = || self.followers.iter().filter(|it| it.shown == Shown::Covered);
+        match follower.shown {
+            _ if covered().any(|it| it.standing == Standing::Trusted) => false,
+            Shown::Beyond(pair) if follower.standing == Standing::Trusted => {
+                let is_void = Some(pair.epoch) < lineage.and_then(|it| it.pairs_from);
+                let is_denied = self.pair.map(Pair::rank) >= Some(pair.rank())
+                    || covered().any(|it| (it.broker, it.incarnation) == (pair.with, pair.run))
+                    || (pair.with, pair.run) == (cx.me.id, cx.me.incarnation) && is_void;
+                !is_denied
+            }
+            // Its log would have outranked ours in an election, so it holds all that is committed.
+            Shown::Unsure => {
+                let is_current = |it: &Lineage| {
+                    it.doubted_from(theirs.stamp).is_none()
+                        && (theirs.stamp == self.committed_within.0
+                            || theirs.stamp >= it.pin.map(|(epoch, _)| epoch))
+                };
+                (theirs.stamp, theirs.end) > self.committed_within
+                    && theirs.stamp == theirs.last.map(|it| it.epoch).filter(|&it| it < self.epoch)
+                    && lineage.is_none_or(is_current)
+            }
+            _ => false,
+        }
     }
 
-    fn other_of(&self, pair: Pair) -> Option<&Progress> {
-        self.followers.iter().find(|it| (it.broker, it.incarnation) == (pair.with, pair.run))
+    /// One that is not trusted must need nothing else before it could be vouched for.
+    fn could_succeed(&self, cx: &Context, follower: &Progress, theirs: Position) -> bool {
+        let log = cx.log(self.id);
+        let is_level = !theirs.is_damaged
+            && (theirs.start >= log.start()
+                && theirs.purged >= log.purged()
+                && theirs.promised >= log.promised())
+            && theirs.provenance.generation.is_shared_with(log.generation());
+        cx.may(follower.broker, Task::Lead)
+            && !theirs.is_full
+            && (follower.standing == Standing::Trusted || is_level)
     }
 }

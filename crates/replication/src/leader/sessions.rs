@@ -26,19 +26,9 @@ impl Leader {
         session: Session,
         said: FromFollower,
     ) {
-        let (log, own_synced) = (cx.log(self.id), self.own.records.synced.unwrap_or(0));
+        let log = cx.log(self.id);
         let Some(follower) = self.follower(from) else { return };
         match said {
-            FromFollower::Synced(synced) if follower.was_sent(session, synced) => {
-                follower.durability.records.reach(synced, log.end(), cx.now.at);
-            }
-            FromFollower::Paired(paired) if follower.was_sent(session, paired) => {
-                if follower.durability.records.synced < Some(paired) {
-                    follower.durability.records.reach(paired, log.end(), cx.now.at);
-                }
-                follower.durability.paired.reach(paired, own_synced, cx.now.at);
-                self.advance(cx);
-            }
             FromFollower::Waived if follower.was_sent(session, 0) => {
                 follower.durability.high_watermark.reach(Offset::MAX, 0, cx.now.at);
                 self.advance(cx);
@@ -48,10 +38,7 @@ impl Leader {
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
                 self.advance(cx);
             }
-            FromFollower::Synced(_)
-            | FromFollower::Paired(_)
-            | FromFollower::Waived
-            | FromFollower::Saved(_) => {}
+            FromFollower::Waived | FromFollower::Saved(_) => {}
             FromFollower::Deleted(start) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start))
             }
@@ -111,7 +98,9 @@ impl Leader {
         let begin = FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
-        self.tell_own_sync(cx);
+        if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
+            peer.ask_to_confirm(cx.now.at, session, theirs.end);
+        }
         self.tell_high_watermark(cx, Progress::counts);
     }
 
@@ -184,20 +173,6 @@ impl Leader {
             .any(|f| f.live && f.standing == Standing::Suspect && f.stranded_at >= Some(committed))
     }
 
-    pub(super) fn tell_own_sync(&mut self, cx: &mut Context) {
-        let Some(synced) = self.own.records.synced else { return };
-        for follower in self.followers.iter_mut().filter(|it| it.durability.paired.synced < Some(synced)) {
-            if let Feed::Streaming { session, .. } | Feed::Ended { session, .. } = follower.feed
-                && let Some(peer) = cx.links.peer(follower.broker)
-            {
-                peer.send_timed(cx.now.at, session, FromLeader::Synced(synced));
-            }
-            if synced > cx.log(self.id).committed() {
-                follower.durability.paired.owe(synced, cx.now.at);
-            }
-        }
-    }
-
     /// The others, and any that is still catching up, hear it with their next batch.
     pub(super) fn tell_high_watermark(&mut self, cx: &mut Context, whom: impl Fn(&Progress) -> bool) {
         let high_watermark = cx.log(self.id).committed();
@@ -211,7 +186,7 @@ impl Leader {
                 && std::mem::replace(told, high_watermark) < high_watermark
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
-                peer.send_timed(cx.now.at, *session, FromLeader::Committed(high_watermark));
+                peer.send_high_watermark(cx.now.at, *session, high_watermark);
             }
         }
     }

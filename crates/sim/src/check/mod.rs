@@ -62,10 +62,13 @@ pub(crate) struct Checks {
     pub ever_forgetful: BTreeSet<BrokerId>,
     /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
     pub has_reverted: bool,
+    pub has_taken_over: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
     pub is_unattended: bool,
+    /// The brokers of which an operator has said that they are gone.
+    pub said_gone: BTreeSet<BrokerId>,
     /// The partitions for which a storm's operator has asked to force a leader.
     pub forced: BTreeSet<TopicPartition>,
 }
@@ -85,8 +88,10 @@ impl Checks {
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
             has_reverted: false,
+            has_taken_over: false,
             may_have_lost: false,
             is_unattended: false,
+            said_gone: BTreeSet::new(),
             forced: BTreeSet::new(),
         }
     }
@@ -100,6 +105,14 @@ impl Checks {
     pub fn begin_anew(&mut self, partition: &TopicPartition) {
         self.bookmarks = Bookmarks::default();
         self.ledger.begin_anew(partition);
+    }
+
+    /// Whether a broker that cannot tell may raise this alarm, although nothing was lost. An election must have done without
+    /// its disk, by an operator's word or because it was another for a while, or must have followed a take-over.
+    pub fn excuses(&self, alarm: &str) -> bool {
+        let mut unheard = self.said_gone.union(&self.ever_forgetful);
+        alarm.contains("may have been acknowledged")
+            && (unheard.any(|broker| alarm.starts_with(&format!("broker {broker} "))) || self.has_taken_over)
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

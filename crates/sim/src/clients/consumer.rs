@@ -228,8 +228,24 @@ impl Consumer {
         let connection = self.route.connection().await;
         let buried = self.sim.world().checks.ledger.buried(partition);
         let purged = self.sim.world().checks.ledger.purged(partition);
+        let (known, led) = (self.sim.world().checks.ledger.end(partition), || {
+            self.sim.state_of(partition).map(|it| (it.leader, it.epoch))
+        });
+        let before = led();
         let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
         let broker = connection.broker;
+        let has_led = before == led() && before.is_some_and(|(leader, _)| leader == Some(broker));
+        if has_led
+            && answer.high_watermark == from
+            && from < known
+            && !self.sim.world().checks.may_have_lost
+            && !self.sim.world().checks.has_reverted
+        {
+            broken!(
+                Offsets,
+                "broker {broker} answers as if {partition} ended at {from}, but it had reached {known}"
+            );
+        }
         self.position = self.sim.take_records(broker, partition, from, &answer);
         let world = &mut *self.sim.world();
         let checks = &world.checks;

@@ -20,6 +20,7 @@ mod floods;
 mod full_disks;
 mod going_on;
 mod histories;
+mod last_writes;
 mod load;
 mod lost_leaders;
 mod moves;

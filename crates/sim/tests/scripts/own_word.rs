@@ -118,7 +118,10 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
 
         sim.heal();
         let files = || sim.image().broker(B).unwrap().set_aside.clone();
-        sim.expect(FAILOVER, "B sets the record aside", || files().unconfirmed_files == 1).await;
+        sim.expect(FAILOVER, "B sets the record aside", || {
+            files().newest_committed.is_some_and(|it| it.ends_with(".uncertain"))
+        })
+        .await;
     });
 }
 
@@ -290,6 +293,7 @@ fn two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third() {
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
         elsewhere.write().await;
+        let_word_spread(sim).await;
         blackout(sim);
         copies.iter().for_each(|copy| restore_device(sim, copy));
         sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
@@ -424,6 +428,7 @@ fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
         let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
+        let_word_spread(sim).await;
         drop_follower(sim, &partition, outsider).await;
         sim.cut_power(C);
         copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
@@ -675,7 +680,7 @@ fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_t
 /// The lost voters had dropped A and C from the in-sync set, and B is replaced before it returns.
 #[test]
 fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
-    apart(async |sim| {
+    apart_in_either_mode(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
@@ -692,7 +697,8 @@ fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
 
         sim.heal();
         let file = || sim.image().broker(B).unwrap().set_aside.newest_committed.clone().unwrap_or_default();
-        sim.expect(FOR_GOOD, "B sets that record aside", || file().ends_with("t-0.1-2.committed")).await;
+        sim.expect(FOR_GOOD, "B sets that record aside", || file().ends_with(last_write_set_aside(sim)))
+            .await;
     });
 }
 

@@ -328,10 +328,11 @@ impl Journal {
             self.measure_at = now + MEASURE_EVERY;
         }
         // A high watermark follows the last records of a log that falls quiet.
-        let must_hint = frame.entries.iter().any(|(_, change)| match change {
-            Change::Append { .. } => self.hint_at <= now,
-            change => matches!(change, Change::Commit(_)),
-        });
+        let has = |kind: fn(&Change) -> bool| frame.entries.iter().any(|(_, change)| kind(change));
+        let must_hint = match has(|change| matches!(change, Change::Append { .. })) {
+            true => self.hint_at <= now,
+            false => has(|change| matches!(change, Change::Commit(_))),
+        };
         if must_hint {
             self.hint_at = now + HINT_EVERY;
         }
