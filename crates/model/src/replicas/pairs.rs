@@ -22,7 +22,7 @@ pub enum Shown {
     Nothing,
     /// The leader holds all of its pair, or it has none.
     Covered,
-    Beyond(Pair),
+    Beyond(Pair, Reach),
     /// It has restarted, and has records that the leader lacks.
     Unsure(Reach),
     /// The leader lacks what it has committed.
@@ -52,18 +52,13 @@ impl Replicas {
                 let calls = b != leader && b < self.live && self.followed_by(state, b) == Some(place);
                 if calls && view.incarnations[b] == it.incarnation {
                     let lacks = |end| !reign.log.starts_with(&it.written.log.prefix(end));
-                    leading.shown[b] = match it.pair.filter(|pair| lacks(pair.end)) {
+                    let Stamped { stamp, log } = it.written;
+                    let reach = if log.last() == Some(&stamp) { (stamp, log.end()) } else { (0, 0) };
+                    leading.shown[b] = match it.pair {
                         _ if self.reverts > 0 && lacks(state.committed_by(b)) => Shown::Committed,
-                        Some(pair) => Shown::Beyond(pair),
-                        None if it.pair.is_none() && it.incarnation > 0 && lacks(it.written.log.end()) => {
-                            let is_pure = it.written.log.last() == Some(&it.written.stamp);
-                            Shown::Unsure(if is_pure {
-                                (it.written.stamp, it.written.log.end())
-                            } else {
-                                (0, 0)
-                            })
-                        }
-                        None => Shown::Covered,
+                        Some(pair) if lacks(pair.end) => Shown::Beyond(pair, reach),
+                        None if it.incarnation > 0 && lacks(log.end()) => Shown::Unsure(reach),
+                        _ => Shown::Covered,
                     };
                 }
             }
@@ -79,7 +74,7 @@ impl Replicas {
         let rests_on_it = |other: usize| match shown[other] {
             Shown::Nothing | Shown::Committed => true,
             Shown::Covered | Shown::Unsure(_) => false,
-            Shown::Beyond(pair) => usize::from(pair.with) == follower,
+            Shown::Beyond(pair, _) => usize::from(pair.with) == follower,
         };
         let mut others = brokers().filter(|&b| b != follower && view.is_trusted(b) && !view.is_led_by(b));
         if !are_void && others.any(rests_on_it) && self.keeps(Rule::CutsSpareThePairs) {
@@ -91,17 +86,18 @@ impl Replicas {
 
     /// Whether the follower has records that may have been committed with a copy of the leader's that has since gone back.
     pub(super) fn makes_way(&self, view: &View, me: &Broker, shown: &[Shown; 3], follower: usize) -> bool {
+        let is_denied = |pair: Pair| {
+            let with = usize::from(pair.with);
+            let has_spoken =
+                shown[with] == Shown::Covered || view.is_led_by(with) && pair.epoch < view.pairs_from;
+            me.pair >= Some(pair) || has_spoken && view.incarnations[with] == pair.run
+        };
         match (shown[follower], me.needed) {
             _ if brokers().any(|b| view.is_trusted(b) && shown[b] == Shown::Covered) => false,
-            (Shown::Beyond(pair), _)
-                if view.is_trusted(follower) && self.keeps(Rule::PairsMayBeCommitted) =>
-            {
-                let with = usize::from(pair.with);
-                let is_denied =
-                    shown[with] == Shown::Covered || view.is_led_by(with) && pair.epoch < view.pairs_from;
-                me.pair < Some(pair) && !(is_denied && view.incarnations[with] == pair.run)
-            }
-            (Shown::Unsure(reach), Some(needed)) if self.keeps(Rule::SoMayTheTailsOfTheRestarted) => {
+            (Shown::Beyond(pair, _), _) if is_denied(pair) || !self.keeps(Rule::PairsMayBeCommitted) => false,
+            (Shown::Beyond(..), _) if view.is_trusted(follower) => true,
+            (Shown::Unsure(_), _) if !self.keeps(Rule::SoMayTheTailsOfTheRestarted) => false,
+            (Shown::Beyond(_, reach) | Shown::Unsure(reach), Some(needed)) => {
                 reach > needed && reach.0 < view.epoch && (reach.0 == needed.0 || reach.0 >= view.pin.0)
             }
             _ => false,

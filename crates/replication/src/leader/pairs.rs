@@ -146,17 +146,19 @@ impl Leader {
     fn may_hold_acknowledged(&self, cx: &Context, follower: &Progress, theirs: Position) -> bool {
         let lineage = cx.image.lineage(self.id);
         let covered = || self.followers.iter().filter(|it| it.shown == Shown::Covered);
+        let is_denied = |pair: Pair| {
+            let is_void = Some(pair.epoch) < lineage.and_then(|it| it.pairs_from);
+            self.pair.map(Pair::rank) >= Some(pair.rank())
+                || covered().any(|it| (it.broker, it.incarnation) == (pair.with, pair.run))
+                || (pair.with, pair.run) == (cx.me.id, cx.me.incarnation) && is_void
+        };
         match follower.shown {
             _ if covered().any(|it| it.standing == Standing::Trusted) => false,
-            Shown::Beyond(pair) if follower.standing == Standing::Trusted => {
-                let is_void = Some(pair.epoch) < lineage.and_then(|it| it.pairs_from);
-                let is_denied = self.pair.map(Pair::rank) >= Some(pair.rank())
-                    || covered().any(|it| (it.broker, it.incarnation) == (pair.with, pair.run))
-                    || (pair.with, pair.run) == (cx.me.id, cx.me.incarnation) && is_void;
-                !is_denied
-            }
+            Shown::Nothing | Shown::Covered | Shown::Committed => false,
+            Shown::Beyond(pair) if is_denied(pair) => false,
+            Shown::Beyond(_) if follower.standing == Standing::Trusted => true,
             // Its log would have outranked ours in an election, so it holds all that is committed.
-            Shown::Unsure => {
+            Shown::Beyond(_) | Shown::Unsure => {
                 let is_current = |it: &Lineage| {
                     it.doubted_from(theirs.stamp).is_none()
                         && (theirs.stamp == self.committed_within.0
@@ -166,7 +168,6 @@ impl Leader {
                     && theirs.stamp == theirs.last.map(|it| it.epoch).filter(|&it| it < self.epoch)
                     && lineage.is_none_or(is_current)
             }
-            _ => false,
         }
     }
 

@@ -8,7 +8,7 @@ use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
 pub use shoal_sim::Way;
-use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
 pub const A: BrokerId = BrokerId(5);

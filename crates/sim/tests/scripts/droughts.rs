@@ -113,15 +113,13 @@ fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
 
 #[test]
 fn but_no_leader_moves_when_every_disk_crawls() {
-    for rounds in [1, 2] {
+    for (rounds, delay) in [(1, ms(3000)), (2, ms(2500))] {
         script(Setup::of(3), async move |sim| {
             if rounds == 2 {
                 take_two_rounds(sim).await;
             }
             let (partition, _) = written(sim, "t", &sim.brokers()).await;
-            sim.brokers()
-                .into_iter()
-                .for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, ms(5000) / rounds));
+            sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, delay));
             assert!(longest_drought(sim, &partition, FOR_GOOD).await > FAILOVER);
             assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
         });
@@ -130,14 +128,14 @@ fn but_no_leader_moves_when_every_disk_crawls() {
 
 #[test]
 fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
-    for rounds in [1, 2] {
+    for (rounds, slow) in [(1, &[A, B][..]), (2, &[A])] {
         apart(async move |sim| {
             if rounds == 2 {
                 take_two_rounds(sim).await;
             }
             let (partition, _) = written(sim, "t", &[A, B]).await;
             sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-            sim.set_uplink(A, BadLink { delay: ms(3200) / rounds, ..BadLink::default() });
+            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink { delay: ms(1600), ..BadLink::default() }));
             assert!(longest_drought(sim, &partition, FOR_GOOD).await > FAILOVER);
             let status = sim.status_at(C).await.unwrap();
             assert_eq!(
@@ -146,7 +144,7 @@ fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
                 "{}",
                 status.headline
             );
-            sim.set_uplink(A, BadLink::default());
+            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink::default()));
             longest_drought(sim, &partition, secs(5)).await;
             assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
         });

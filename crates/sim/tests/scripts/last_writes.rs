@@ -22,7 +22,7 @@ async fn write_past(sim: &Sim, partition: &TopicPartition, producer: &mut Produc
 fn a_write_takes_one_sync_and_two_only_under_the_setting() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
-        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, shoal_sim::JobKind::Journal, ms(10)));
+        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, shoal_sim::JobKind::Journal, ms(50)));
         for (setting, syncs) in [("-1", 1), ("86400000", 2), ("-1", 1)] {
             sim.configure_cluster(&[("auto.gone.after.ms", setting.to_owned())]).await;
             let mut waits = Vec::new();
@@ -33,7 +33,7 @@ fn a_write_takes_one_sync_and_two_only_under_the_setting() {
                 waits.push(sim.now() - began);
             }
             waits.sort();
-            assert!(waits[0] >= ms(10) * syncs && waits[2] < ms(10) * (syncs + 1), "{waits:?}");
+            assert!(waits[0] >= ms(50) * syncs && waits[2] < ms(50) * (syncs + 1), "{waits:?}");
         }
     });
 }
