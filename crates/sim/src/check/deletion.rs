@@ -60,7 +60,8 @@ impl World {
     fn start_at(&self, broker: BrokerId, id: PartitionId) -> Option<(Offset, bool)> {
         let (image, process) = (&self.checks.order.newest, self.process(broker)?);
         let replicas = process.data.replicas();
-        let is_current =
+        // A reverted run is trusted until somebody notices.
+        let is_current = self.machine(broker).reverts_to.is_none() &&
             image.is_current(broker, process.incarnation) && replicas.image().index == image.index;
         let start = replicas.log(id).filter(|_| is_current)?.start();
         Some((start, replicas.is_synced()))
