@@ -84,6 +84,7 @@ impl Silences {
     }
 }
 
+/// In whole milliseconds. A moment cannot hold less than a microsecond, so such a rest would never pass.
 fn step_of(session: Duration) -> Duration {
-    (session / STEPS).max(SHORTEST_STEP)
+    Duration::from_millis((session / STEPS).as_millis() as u64).max(SHORTEST_STEP)
 }
