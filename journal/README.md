@@ -15,6 +15,8 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 ## The path of a write
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
+- [one-round](one-round.md): a write takes one sync and one round trip, and what stands in for the second.
+- [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.

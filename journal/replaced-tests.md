@@ -794,6 +794,24 @@ So it is **narrower.** An independent check read it, and found that justified.
 |---|---|---|
 | `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power`, `work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power` | Before each fault they awaited 100 paired turns, [which are gone](short-turns.md). They await 100 turns after which work may gather, which is when turns were paired. | Not yet checked. |
 
+## Writes in one round
+
+"Two rounds" means under `auto.gone.after.ms`, where a write is acknowledged as it was before [one round](one-round.md).
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `committed_unbeknown`, in four scripts | It cut a leader off before its own sync, after which nothing commits any more. It now does so just after the acknowledgement, and asserts that no follower knows. | Not yet checked. |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside` | They expected a file with no alarm, and now demand an alarm. | Not yet checked. |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside`, `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` | As before with two rounds. With one the file may end in `.uncertain`, with the same alarm. | Not yet checked. |
+| `two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them`, `…_that_is_up_and_out_of_sync` | As before with two rounds, and with one after a pause of 50 ms. With no pause that copy leads and nothing is lost, which two scripts of `last_writes.rs` demand. | Not yet checked. |
+| `a_process_that_crashes_counts_at_once_beside_machines_that_never_return` | The same two ways. **With one round and no pause the promise is weaker:** the last write is served once a second replica is back (`a_lone_replica_that_has_restarted_…`). | Not yet checked. |
+| `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | Not yet checked. |
+| Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | Not yet checked. |
+| `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | Not yet checked. |
+| `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | Not yet checked. |
+| The audit's false alarms | `.uncertain` is excused for a broker that an operator gave up or whose disk was exchanged, and after a take-over. | Not yet checked. |
+| `check/deletion.rs` | It passes over a reverted run that nobody has noticed yet, as the check of trusted replicas does. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

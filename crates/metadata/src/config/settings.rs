@@ -281,7 +281,7 @@ impl Settings {
             name: "auto.gone.after.ms",
             kind: Long,
             default: "-1",
-            doc: "How long restarted brokers wait for an absent one before they go on as after `shoal gone`, or -1 for ever. What only that one still holds is then lost.",
+            doc: "How long restarted brokers wait for an absent one before they go on as after `shoal gone`, or -1 for ever. What only that one still holds is then lost. While it is set, a write takes two syncs in place of one.",
             set: |settings, value| {
                 limit(value).map(|wait| settings.gone_after = wait.map(Duration::from_millis))
             },

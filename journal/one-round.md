@@ -1,0 +1,64 @@
+# One sync and one round trip
+
+**The problem.** Since [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), a write was acknowledged only once every in-sync replica had synced it, and then a high watermark above it.
+That doubled its wait. A review of `cfeff3c` showed that the proof given there is wrong for a replica that is still running, and gave eleven rules for one round. It could not close one loss, in which two old disks
+outvote an absent one. Such disks [no longer do so by themselves](check-of-absent-replicas.md).
+
+## What the second round did, and what does it now
+
+| It let | Now |
+|---|---|
+| a lone replica serve the last writes | A follower confirms only what it knows its leader to have synced too: its *pair*. Alone, it has the in-sync set changed to that pair, and the records are then committed in the ordinary sense. |
+| an outvoted copy raise an alarm | Its log says that it has *waived* the second round. It raises an alarm for what it must cut, if it outranks the winner of an election that did without it. |
+| a copy that is out of sync contradict two old disks | It wins if it outranks them. |
+| a removed copy do the same | A replica that is leaving gives no waiver. |
+| a follower show a reverted leader that it has forgotten | The leader makes way for a follower with more, unless somebody who is sure denies that those records were committed. |
+| a forced leader serve the last writes | It serves its whole log. |
+
+## Options
+
+| Question | Chosen | Not chosen, and why (by reasoning, unless it says otherwise) |
+|---|---|---|
+| What a lone replica may serve | Its pair. | Only its high watermark: the bug comes back. Its whole log: one lost disk then takes back what was read. |
+| How that goes on record | As a change of the in-sync set, in the proposals that exist. Elections rank as they did. | The review's pin, by which reports rank. Every report must then list its epochs, and every election must pin. |
+| Keeping the second copy | Only a *cut* waits for the trusted followers' pairs. A renewal voids them. | Every session waits, and a silent follower is made a suspect: a slow follower then delays each failover. |
+| A leader that lacks a follower's pair | It makes way only if nobody denies the commit. | Always: under load a planned handover often ends so, and might never hold. |
+| When the setting changes | Each replica decides for itself, for one session, and its log says so. | The leader decides: a follower's disk could then not tell afterwards which rule it was under. Always an alarm: false ones after every unattended blackout. |
+| The second round in memory only | No. | The review measured 8.9 ms against 6.0, with syncs and round trips of 2 ms. |
+| The pair in the machine's memo | No. | A restarted process could then serve its last writes alone. But it takes a write for each partition before each confirmation, for a case in which all three replicas fail within 30 ms. |
+
+## The model
+
+`crates/model/tests/pairs.rs` runs the replicas' model with pairs, and four more promises: a trusted replica that has stayed up can serve all that was committed, every member has synced what is pinned,
+no log that lacks it can outrank them, and somebody wins once all have reported.
+
+| Three replicas, with | States |
+|---|--:|
+| one election, one change of the set, and two writes / a crash / a rollback / damage / a move | 0.25 / 0.61 / 0.91 / 1.01 / 0.12 million |
+| two elections, with a change of the set / renewals / overrides | 2.9 / 0.33 / 0.35 million |
+| a reverted follower, and two writes / two crashes | 1.5 / 1.9 million |
+| both members put back, beside a copy that is out of sync / that is dropped at any moment* | 0.41 / 10.0 million |
+| two elections and a rollback* / a crash*; three elections*; a broker that is gone* | 6.2 / 5.0; 9.0; 0.6 million |
+
+\* Only with `--ignored`. It catches 14 planted mistakes, and `waivers.rs` four more in a model of 51,581 states. It has no fourth replica, take-over or compaction.
+
+Three rules are kept although these bounds do not show them to be needed. A leader syncs its stamp before it asks for a pin. A suspect forgets its pair when it reports. Nobody wins whose log ends before the pin.
+The search for the first and the last ran out of time. A fourth, that a pin voids older pairs, proved needless once every leader commits the pin, and was dropped.
+
+## Wrong guesses
+
+- That the other replica of a pair could stay trusted. A leader in between may lack the pinned record and have a later stamp. Once it is taken back, its old disk outranks a member that remembers.
+- That a reverted leader need heed only running followers, since a restarted one cannot tell whether its tail was acknowledged. It need not tell: to keep the tail is right in both histories. That costs an election only if no other trusted
+  follower answers, as with two copies whose leader crashes amid a write.
+- That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
+
+## What is given up
+
+All of this concerns the writes of about the last 30 ms, and none of it holds under `auto.gone.after.ms`.
+
+- A lone replica that has restarted, or whose pair is void, does not serve them until it has a second copy. It gives a retriable error.
+- After `shoal gone`, two old disks that lack only those writes are no longer found out by another partition's log. The records are set aside with an alarm if the absentee returns.
+- That alarm can be false, since an acknowledged record and an unacknowledged one leave the same bytes.
+- A pin drops the third replica, which can then no longer lead by itself.
+- A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them.
+
