@@ -61,8 +61,9 @@ impl World {
         let (image, process) = (&self.checks.order.newest, self.process(broker)?);
         let replicas = process.data.replicas();
         // A reverted run is trusted until somebody notices.
-        let is_current = self.machine(broker).reverts_to.is_none() &&
-            image.is_current(broker, process.incarnation) && replicas.image().index == image.index;
+        let is_current = self.machine(broker).reverts_to.is_none()
+            && image.is_current(broker, process.incarnation)
+            && replicas.image().index == image.index;
         let start = replicas.log(id).filter(|_| is_current)?.start();
         Some((start, replicas.is_synced()))
     }
