@@ -30,6 +30,7 @@ mod leftovers;
 mod link;
 mod message;
 mod notice;
+mod owed_compactions;
 mod pair;
 mod patience;
 mod read;

@@ -7,6 +7,7 @@ use shoal_metadata::Standing;
 use shoal_storage::Generation;
 
 use super::deletion::Deletions;
+use super::feeding::LastTransfer;
 use super::matching::Matching;
 use super::pairs::{Cut, Shown};
 use crate::message::Session;
@@ -120,6 +121,7 @@ pub struct Progress {
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
+    pub last_transfer: Option<Box<LastTransfer>>,
     /// The last round in which it knew of no later epoch.
     pub checked: u64,
 }
@@ -144,6 +146,7 @@ impl Progress {
             deletions: None,
             durability: Durability::default(),
             stranded_at: None,
+            last_transfer: None,
             checked: 0,
         }
     }
