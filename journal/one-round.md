@@ -50,6 +50,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 - That the other replica of a pair could stay trusted. A leader in between may lack the pinned record and have a later stamp. Once it is taken back, its old disk outranks a member that remembers.
 - That a reverted leader need heed only running followers, since a restarted one cannot tell whether its tail was acknowledged. It need not tell: to keep the tail is right in both histories. That costs an election only if no other trusted
   follower answers, as with two copies whose leader crashes amid a write.
+- That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
 ## What is given up

@@ -21,7 +21,7 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, parting.earliest, Certainty::Committed)
         }
-        (_, Some(_)) if may_be_loss(cx, id, parting) => {
+        _ if may_be_loss(cx, id, parting) => {
             mark!("replication: an election has done without records that may have been acknowledged");
             cx.store.set_aside(id, parting.earliest, Certainty::Uncertain)
         }
@@ -40,7 +40,7 @@ pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other
         true => doubted_from(cx, id).is_none(),
         false => has_other_batch,
     };
-    may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0 } } else { parting })
+    may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting })
 }
 
 /// Whether the leader lacks committed records.
@@ -51,8 +51,11 @@ fn is_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 /// Whether it lacks records of which this log [cannot tell](crate::pair), and that no earlier leader had given up.
 fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
     let (log, lineage) = (cx.log(id), cx.image.lineage(id));
+    // Only a cluster or a machine that was put back can have come to this.
+    let has_gone_back = parting.is_epoch_reused || log.stamp() >= cx.image.partition(id).map(|it| it.epoch);
     lacking_from(cx, id, parting) < log.acknowledged_within()
-        && lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end())))
+        && (has_gone_back
+            || lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
 }
 
 /// Where the leader does not know its own history, only the lineage can clear a record.
