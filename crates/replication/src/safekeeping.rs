@@ -59,7 +59,7 @@ fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 }
 
 /// Where the leader does not know its own history, only the lineage can clear a record.
-fn lacking_from(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> Offset {
+fn lacking_from(cx: &Context, id: PartitionId, Parting { earliest, latest, .. }: Parting) -> Offset {
     doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest)).max(cx.log(id).start())
 }
 
