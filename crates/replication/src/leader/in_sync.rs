@@ -43,9 +43,7 @@ impl Leader {
         self.review_cuts(cx, asks);
         cx.store.save_commit(self.id);
         self.tell_high_watermark(cx, Progress::counts);
-        self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
-        asks.needs_echo |= self.needs_echo(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -77,8 +75,6 @@ impl Leader {
             || !self.waiting.is_empty()
             || !self.doubted.is_empty()
             || self.followers.iter().any(|follower| follower.live && follower.cut.is_some())
-            || self.confirmations.oldest_wait(cx).is_some()
-            || self.renewals.asked.is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         if !self.watched && self.proposal.is_some() {
@@ -137,7 +133,6 @@ impl Leader {
             }
         }
         self.advance(cx);
-        self.finish_confirmations(cx);
 
         let judged =
             || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
@@ -261,8 +256,6 @@ impl Leader {
             let is_too_small = self.isr_size() < self.min_isr;
             let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
-        } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {
-            self.fail_confirmations(cx);
         }
     }
 }
