@@ -201,8 +201,8 @@ impl Follower {
                 self.showing_from = Some(from);
                 return self.show(cx);
             }
-            FromLeader::Diverged { history, must_set_aside } => {
-                cut_back(cx, id, cx.log(id).parting_from(&history), must_set_aside)
+            FromLeader::Diverged { history, set_aside } => {
+                cut_back(cx, id, cx.log(id).parting_from(&history), set_aside)
             }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
@@ -353,10 +353,8 @@ impl Follower {
 }
 
 /// Returns `false` if records must first be set aside.
-fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting, must_set_aside: bool) -> bool {
-    if !may_cut(cx, id, parting)
-        || must_set_aside && !cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
-    {
+fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting, set_aside: Option<Certainty>) -> bool {
+    if !may_cut(cx, id, parting, set_aside) {
         return false;
     }
     mark!("replication: a follower cuts back its log");

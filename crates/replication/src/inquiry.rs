@@ -46,6 +46,8 @@ pub struct Answer {
 
 pub(crate) struct Leftover {
     since: Moment,
+    /// The end of its [pair](crate::pair), if that leader has led until the removal and has stayed. Otherwise zero.
+    pub paired: Offset,
     /// Known once its last committed batch has been read.
     question: Option<Question>,
 }
@@ -60,7 +62,7 @@ pub(crate) struct Inquiries {
 
 impl Leftover {
     pub fn since(since: Moment) -> Self {
-        Self { since, question: None }
+        Self { since, paired: 0, question: None }
     }
 }
 
@@ -110,7 +112,8 @@ impl Replicas {
     fn question_about(&mut self, id: PartitionId) -> Option<Question> {
         let (cx, leftover) = (&mut self.cx, self.removed_at.get_mut(&id)?);
         if leftover.question.is_none() {
-            let (last, committed) = (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed());
+            let (last, committed) =
+                (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed().max(leftover.paired));
             let last_committed =
                 Fingerprints::read(cx, id, committed - 1)?.first_in(committed - 1..committed);
             leftover.question = Some(Question { last, last_committed });
@@ -145,7 +148,7 @@ impl Replicas {
         let parting = log.parting_from(&answer.history);
         mark!("replication: a removed log has records that the leader lacks", if parting.earliest < log.end());
         if parting.earliest.min(log.committed()) <= answer.confirmed
-            && may_remove(&mut self.cx, id, parting, answer.has_other_batch)
+            && may_remove(&mut self.cx, id, parting, answer.has_other_batch, self.removed_at[&id].paired)
         {
             self.cx.store.remove(id);
             self.removed_at.remove(&id);

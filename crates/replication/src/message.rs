@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
+use shoal_storage::{Age, Certainty, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
 use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
@@ -200,8 +200,8 @@ pub enum FromLeader {
     /// It is not. Cut it where it parts from this.
     Diverged {
         history: History,
-        /// Nobody could say that those records were never committed.
-        must_set_aside: bool,
+        /// If nobody could say that those records were never committed.
+        set_aside: Option<Certainty>,
     },
     /// What you would need is gone, or has expired: start afresh here.
     Restart {

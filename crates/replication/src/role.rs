@@ -154,6 +154,7 @@ impl Replicas {
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
             |role: &Role| !is_leftover && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
+        let last_pair = self.roles.get(&id).and_then(|role| role.memory().pair);
         let memory = self.roles.get(&id).filter(|_| !is_leftover).map(Role::memory).unwrap_or_default();
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
@@ -167,6 +168,13 @@ impl Replicas {
             role.end(&mut self.cx);
         }
         if is_leftover && !self.try_to_remove(id) {
+            let has_stayed = |pair: &Pair| {
+                image.leftovers(id).any(|it| it == (self.cx.me.id, pair.epoch.next()))
+                    && image.partition(id).is_some_and(|it| it.replica(pair.with).is_some())
+            };
+            if let Some((pair, leftover)) = last_pair.filter(has_stayed).zip(self.removed_at.get_mut(&id)) {
+                leftover.paired = pair.end;
+            }
             return;
         }
         let Some((topic, partition)) = ours else { return };

@@ -14,8 +14,8 @@ use crate::Replicas;
 use crate::context::Context;
 use crate::role::Role;
 
-/// For the records from where the log parts from the leader's.
-pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
+/// For the records from where the log parts from the leader's. The caller may have a reason of its own to keep them.
+pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting, reason: Option<Certainty>) -> bool {
     match (is_loss(cx, id, parting), doubted_from(cx, id)) {
         (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
@@ -27,20 +27,31 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
         }
         (_, Some(_)) => {
             mark!("replication: a follower cuts its log after an election among restarted replicas");
-            cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
+            cx.store.set_aside(id, parting.earliest, reason.unwrap_or(Certainty::Unconfirmed))
         }
-        (_, None) => true,
+        (_, None) => reason.is_none_or(|reason| cx.store.set_aside(id, parting.earliest, reason)),
     }
 }
 
 /// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the reigns do not show
-/// where the logs part.
-pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other_batch: bool) -> bool {
+/// where the logs part. The leader of the time must have the log as far as it is `paired`.
+pub fn may_remove(
+    cx: &mut Context,
+    id: PartitionId,
+    parting: Parting,
+    has_other_batch: bool,
+    paired: Offset,
+) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
         false => has_other_batch,
     };
-    may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting })
+    let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };
+    let reason = match lacking_from(cx, id, parting) {
+        from if from < paired => Some(Certainty::Uncertain),
+        from => (from < cx.log(id).acknowledged_within()).then_some(Certainty::Unconfirmed),
+    };
+    may_cut(cx, id, parting, reason)
 }
 
 /// Whether the leader lacks committed records.
@@ -51,10 +62,8 @@ fn is_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 /// Whether it lacks records of which this log [cannot tell](crate::pair), and that no earlier leader had given up.
 fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
     let (log, lineage) = (cx.log(id), cx.image.lineage(id));
-    // Only a cluster or a machine that was put back can have come to this.
-    let has_gone_back = parting.is_epoch_reused || log.stamp() >= cx.image.partition(id).map(|it| it.epoch);
     lacking_from(cx, id, parting) < log.acknowledged_within()
-        && (has_gone_back
+        && (parting.is_epoch_reused
             || lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
 }
 

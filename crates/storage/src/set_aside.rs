@@ -7,6 +7,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, Offset, PartitionId};
 use shoal_disk::Disk;
 
@@ -21,7 +22,7 @@ pub(crate) const PARTIAL: &str = "set-aside.partial";
 const LONGEST_TOPIC: usize = 150;
 
 /// What is known of records that are set aside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Certainty {
     /// Some were committed, or the cluster has forgotten their log altogether.
     Committed,

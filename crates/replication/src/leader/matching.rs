@@ -31,6 +31,8 @@ pub struct Matching {
 enum Finding {
     Alike,
     DifferFrom(Offset),
+    /// We have compacted the batch at this offset away.
+    Unproven(Offset),
     NotShown,
     Loading,
 }
@@ -61,6 +63,9 @@ impl Matching {
                 // Each was committed without the other, and they may have parted anywhere before.
                 Some(first) if first.base < committed && start < self.from => {
                     (self.from, self.alike_until) = (0, 0)
+                }
+                Some(first) if ours.first_in(first.base..first.end).is_none() => {
+                    return Finding::Unproven(first.base);
                 }
                 Some(first) => return Finding::DifferFrom(first.base),
                 None => self.alike_until = until,
@@ -158,9 +163,16 @@ impl Leader {
         let (session, theirs) = (matching.session, matching.theirs);
         match matching.go_on(cx, id, follower.counts()) {
             Finding::Alike => self.begin_session(cx, with, session, theirs),
-            Finding::DifferFrom(offset) => {
+            finding @ (Finding::DifferFrom(offset) | Finding::Unproven(offset)) => {
                 mark!("replication: a follower's batch is not found at the leader");
-                self.part_with(cx, with, session, theirs, Some(offset));
+                self.part_with(
+                    cx,
+                    with,
+                    session,
+                    theirs,
+                    Some(offset),
+                    matches!(finding, Finding::DifferFrom(_)),
+                );
             }
             Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
@@ -185,6 +197,7 @@ impl Leader {
         session: Session,
         theirs: Position,
         differs_from: Option<Offset>,
+        shows_revert: bool,
     ) {
         if self.must_yield(cx, follower, theirs, differs_from) {
             mark!("replication: a leader yields to a follower whose records it lacks");
@@ -193,10 +206,11 @@ impl Leader {
             cx.after_sync(AfterSync::Reverted);
             cx.is_reverted = true;
         } else {
+            self.note_compared(cx, follower);
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
             let Some(follower) = self.follower(follower) else { return };
-            follower.cut = Some(Box::new(Cut { session, theirs, history, since: cx.now.at }));
+            follower.cut = Some(Box::new(Cut { session, theirs, history, shows_revert, since: cx.now.at }));
             if let LastWrites::Within(pair, _) = theirs.last_writes
                 && differs_from.is_some_and(|from| from < pair.end)
             {
@@ -209,7 +223,13 @@ impl Leader {
 
     /// Whether a follower that could lead in our place has records that we must once have had. Only a machine that was put
     /// back with its memory, or a copy of what that wrote, goes on leading without them.
-    fn must_yield(&self, cx: &Context, to: BrokerId, theirs: Position, differs_from: Option<Offset>) -> bool {
+    pub(super) fn must_yield(
+        &self,
+        cx: &Context,
+        to: BrokerId,
+        theirs: Position,
+        differs_from: Option<Offset>,
+    ) -> bool {
         let could_lead = self.followers.iter().filter(|it| it.broker == to).any(|it| match it.standing {
             Standing::Trusted => true,
             Standing::Suspect => theirs.stamp.is_some() && !theirs.is_damaged,

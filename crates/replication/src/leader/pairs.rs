@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, mark};
 use shoal_metadata::{InSyncProposal, Lineage, Pin, Purpose, Standing, Task};
-use shoal_storage::History;
+use shoal_storage::{Certainty, History};
 
 use super::Leader;
 use super::progress::Progress;
 use crate::context::{Asked, Context};
-use crate::message::{FromLeader, Message, Position, Session};
+use crate::message::{FromLeader, LastWrites, Message, Position, Session};
 use crate::pair::Pair;
 use crate::patience::{NEW_SESSION, SLOW};
 use crate::review::Asks;
@@ -39,6 +39,8 @@ pub struct Cut {
     pub session: Session,
     pub theirs: Position,
     pub history: History,
+    /// A run has forgotten records of its own reign.
+    pub shows_revert: bool,
     pub since: Moment,
 }
 
@@ -99,9 +101,14 @@ impl Leader {
                 && !(is_undenied && self.could_succeed(cx, follower, cut.theirs))
             {
                 let follower = &mut self.followers[at];
-                let Cut { session, theirs, history, .. } = *follower.cut.take().expect("it waits");
-                let diverged =
-                    FromLeader::Diverged { history, must_set_aside: is_undenied && !theirs.is_full };
+                let Cut { session, theirs, history, shows_revert, .. } =
+                    *follower.cut.take().expect("it waits");
+                let set_aside = match theirs.last_writes {
+                    LastWrites::NotAcknowledged => None,
+                    _ if shows_revert => Some(Certainty::Uncertain),
+                    _ => (is_undenied && !theirs.is_full).then_some(Certainty::Unconfirmed),
+                };
+                let diverged = FromLeader::Diverged { history, set_aside };
                 cx.links.send(follower.broker, &Message::ToFollower(session, diverged));
             }
         }

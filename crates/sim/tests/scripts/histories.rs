@@ -1,7 +1,7 @@
 //! Equal epochs and offsets do not make equal records, and only records that the leader lacks raise an alarm.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_sim::{Drive, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Cut, Drive, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 use crate::own_word::take_over;
@@ -168,7 +168,7 @@ fn a_removed_log_stays_until_the_leader_has_said_that_it_has_those_records() {
 /// A's disk has a longer history that was lost, and wins while B's is not mounted. So no election has given up B's record.
 #[test]
 fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
-    apart(async |sim| {
+    apart_in_either_mode(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let lead_from = async |backup| {
             [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
@@ -185,6 +185,7 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
         let long = sim.copy_disks(A);
         lead_from(&short).await;
         assert_eq!(sim.producer(&partition).await.write().await, 1);
+        let_word_spread(sim).await;
         let (acknowledged, unmounted) = (batch_at(sim, B, &partition, 1), sim.copy_disks(B));
         lead_from(&long).await;
         sim.restore(&unmounted, &[Drive::Logs]);
@@ -192,5 +193,33 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
         sim.sleep(secs(5)).await;
         sim.settle().await;
         assert_eq!([A, B].map(|it| batch_at(sim, it, &partition, 1) == acknowledged), [true; 2]);
+    });
+}
+
+/// B says that the metadata has not changed, while it has yet to show its last batch. Each answer is checked as it comes.
+#[test]
+fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(A);
+        producer.write().await;
+        sim.filter(&sim.all_but(&[A]), &[A], Cut::Udp);
+        sim.cut(&[A], &[B]);
+        sim.revert(&snapshot);
+        sim.expect(FAILOVER, "it is back", || sim.log_of(A, &partition).is_some()).await;
+        sim.timeout(ms(20), sim.scribble(&partition, 1)).await;
+        let asked = partition.clone();
+        sim.spawn(async move |sim| {
+            loop {
+                _ = sim.latest_offset(&mut sim.connect(A), &asked).await;
+                sim.sleep(ms(1)).await;
+            }
+        });
+        sim.mend(&[A], &[B]);
+        sim.filter(&[B], &[A], Cut::Udp);
+        sim.sleep(secs(2)).await;
+        sim.heal();
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().committed, 2);
     });
 }
