@@ -51,6 +51,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 - That a reverted leader need heed only running followers, since a restarted one cannot tell whether its tail was acknowledged. It need not tell: to keep the tail is right in both histories. That costs an election only if no other trusted
   follower answers, as with two copies whose leader crashes amid a write.
 - That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that.
+- That a follower which is cut in the epoch of its own stamp has met a reverted leader. One that is out of sync is also cut where its leader has compacted its last writes, and four seeds of 300 raised a false alarm. The leader now says which it is.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
 ## What is given up
@@ -60,6 +61,21 @@ All of this concerns the writes of about the last 30 ms, and none of it holds un
 - A lone replica that has restarted, or whose pair is void, does not serve them until it has a second copy. It gives a retriable error.
 - After `shoal gone`, two old disks that lack only those writes are no longer found out by another partition's log. The records are set aside with an alarm if the absentee returns.
 - That alarm can be false, since an acknowledged record and an unacknowledged one leave the same bytes.
+- A removed replica that was away, and has restarted, sets them aside with an event but no alarm if a reverted leader has lost them.
 - A pin drops the third replica, which can then no longer lead by itself.
 - A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them.
 
+## The gain
+
+Three brokers of one core each on a quiet 32-core machine, on disk, with the builds in turn. Each figure is the median of three runs, with the worst in brackets. The rows are those of `yardstick/capacity`, 6 s each, and `yardstick/backlog --rows lone`.
+The builds between the first and the last were given the later fix for `TCP_NODELAY`.
+
+| Wait in ms | `cfeff3c` | Before (`9cba0d41`) | One round (`b8407175`) | And [by link](progress-by-link.md) (`b1a85a8f`) |
+|---|--:|--:|--:|--:|
+| A lone producer, on loopback | 1.00 (1.11) | 1.00 (1.08) | 0.57 (0.66) | 0.57 (0.66) |
+| The same, with zones 2 ms apart | 5.84 (6.21) | | 3.00 (3.08) | 3.04 (3.19) |
+| 15,000 a second, with 5 ms of linger: median | | 15.8 (16.0) | 11.9 (12.3) | 12.1 (12.3) |
+| 30,000 one-record writes a second: median | | 12.8 (16.3) | 7.5 (7.7) | 7.6 (8.1) |
+| The same: p99 | | 27.2 (61.7) | 16.4 (16.8) | 15.5 (20.0) |
+
+One round alone saved no CPU under load, since it sent as many messages.

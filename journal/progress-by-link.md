@@ -16,3 +16,12 @@ the count that passes it. So each batch is confirmed for its own session or not 
 | The hint file | Once a second while frames have records, and by a frame that has only high watermarks. It was written by nearly every frame. |
 
 **Not done:** the high watermark by link. Each partition waits for other followers, so it would need a list of exceptions. It rides with the next batch for nothing.
+
+## The gain
+
+In µs of the three brokers' CPU for each message, measured [as there](one-round.md#the-gain). The changes were not timed apart.
+
+| | Two rounds | One round | And all of the above |
+|---|--:|--:|--:|
+| 15,000 a second, to 400 partitions | 84.6 (86.9) | 92.2 (103.0) | 81.6 (87.6) |
+| 30,000 one-record writes a second | 56.8 (62.0) | 56.7 (60.7) | 53.9 (57.3) |

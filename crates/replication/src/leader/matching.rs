@@ -206,7 +206,6 @@ impl Leader {
             cx.after_sync(AfterSync::Reverted);
             cx.is_reverted = true;
         } else {
-            self.note_compared(cx, follower);
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
             let Some(follower) = self.follower(follower) else { return };

@@ -110,6 +110,7 @@ impl Leader {
                 };
                 let diverged = FromLeader::Diverged { history, set_aside };
                 cx.links.send(follower.broker, &Message::ToFollower(session, diverged));
+                self.note_compared(cx, self.followers[at].broker);
             }
         }
     }

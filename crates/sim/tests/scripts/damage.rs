@@ -605,6 +605,8 @@ fn give_up_a_value(has_b_compacted: bool) {
         sim.restore(&backup, &[Drive::Logs]);
         sim.start(B);
         sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
+        // Otherwise either copy may leave its last segment for later.
+        sim.configure_topic("t", &[("max.compaction.lag.ms", "5000".into())]).await;
         sim.sleep(FOR_GOOD).await;
         let of_a = served_by(sim, A, &partition).await;
         sim.crash(A);
