@@ -13,7 +13,6 @@
 
 mod barrier;
 mod catch_up;
-mod comparison;
 mod confirming;
 mod context;
 mod damage;
@@ -33,6 +32,7 @@ mod notice;
 mod owed_compactions;
 mod pair;
 mod patience;
+mod peer_health;
 mod read;
 mod replacing;
 mod replicas;
@@ -41,7 +41,6 @@ mod role;
 mod safekeeping;
 mod serve;
 mod skips;
-mod sounding;
 mod usage;
 mod verification;
 

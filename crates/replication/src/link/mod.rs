@@ -14,7 +14,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 use shoal_metadata::Image;
 use shoal_storage::Store;
 
-use answer_times::AnswerTimes;
+pub(crate) use answer_times::AnswerTimes;
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
 pub(crate) use frames::{BadFrame, FrameReader};
