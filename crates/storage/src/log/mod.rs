@@ -459,7 +459,8 @@ fn note_batch(
         *gaps_before = header.base_offset();
     }
     producers.note(header, committed, *gaps_before);
-    if Offset::from(header.record_count()) < header.end_offset() - header.base_offset() {
+    // A first batch may lack the records before the start, which is no gap.
+    if Offset::from(header.record_count()) < header.end_offset() - header.base_offset().max(end) {
         *gaps_before = header.end_offset();
     }
 }
