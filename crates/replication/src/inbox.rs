@@ -145,7 +145,8 @@ impl Replicas {
                     if let Some(Role::Follower(follower)) = self.roles.get_mut(&session.partition)
                         && follower.is_in(from, session)
                     {
-                        follower.handle(cx, said)
+                        follower.handle(cx, said);
+                        follower.tell_readers_of_commit(cx);
                     }
                 }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
@@ -201,6 +202,7 @@ impl Replicas {
             let is_level = match self.roles.get_mut(&session.partition) {
                 Some(Role::Follower(follower)) if follower.is_in(from, session) => {
                     follower.append(&mut self.cx, batch, high_watermark)?;
+                    follower.tell_readers_of_commit(&mut self.cx);
                     is_point && follower.stamp_if_level(&mut self.cx, end)
                 }
                 _ => {

@@ -13,6 +13,7 @@ mod matching;
 mod overhang;
 mod pairs;
 mod progress;
+mod readers;
 mod retries;
 mod sessions;
 mod settled_start;
@@ -371,6 +372,7 @@ impl Leader {
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
+        self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
         if !self.has_waived(cx) {
             self.save_commit(cx);

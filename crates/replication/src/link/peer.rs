@@ -71,6 +71,8 @@ pub struct Link {
     pub owed: Owed,
     pub backlog: Backlog,
     pub answer_times: AnswerTimes,
+    /// Consumers have read one of our copies of the peer's logs.
+    pub has_readers: bool,
     /// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
     pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
@@ -263,6 +265,7 @@ impl Peer {
             owed: Owed::default(),
             backlog,
             answer_times,
+            has_readers: false,
             early,
         });
     }
