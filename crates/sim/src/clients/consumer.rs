@@ -267,7 +267,6 @@ impl Consumer {
             None => self.route.connection().await,
         };
         let followed = self.sim.followed_at(connection.broker, partition);
-        let known = self.sim.world().checks.ledger.end(partition);
         let buried = self.sim.world().checks.ledger.buried(partition);
         let purged = self.sim.world().checks.ledger.purged(partition);
         let (known, led) = (self.sim.world().checks.ledger.end(partition), || {
