@@ -1,12 +1,14 @@
 //! A replica that copies its leader's log.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, Sender, mark};
 use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
-use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
+use crate::link::confirmations::Point;
+use crate::message::{Compaction, FromFollower, FromLeader, LastWrites, Message, Position, Session};
+use crate::pair::Pair;
 use crate::replacing::become_outdated;
 use crate::safekeeping::{delete_before, may_cut, note_match};
 
@@ -19,6 +21,9 @@ pub struct Follower {
     showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
     saved: Option<Offset>,
+    /// Or else acknowledgements do not wait for that.
+    waives: bool,
+    pub pair: Option<Pair>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -36,7 +41,13 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        leader: BrokerId,
+        pair: Option<Pair>,
+    ) -> Self {
         let session = Session { partition, epoch, attempt: 0 };
         let mut follower = Self {
             leader,
@@ -44,6 +55,8 @@ impl Follower {
             epoch_start: None,
             showing_from: None,
             saved: None,
+            waives: false,
+            pair,
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
@@ -78,6 +91,13 @@ impl Follower {
     pub fn review_damage(&mut self, cx: &mut Context) {
         let id = self.session.partition;
         if (self.was_damaged, self.was_outdated) != (cx.may_need_mending(id), cx.log(id).is_outdated()) {
+            self.open_session(cx);
+        }
+    }
+
+    /// A waiver holds for a session.
+    pub fn review_waiver(&mut self, cx: &mut Context) {
+        if self.has_begun() && self.waives != cx.waives(self.session.partition) {
             self.open_session(cx);
         }
     }
@@ -141,6 +161,14 @@ impl Follower {
             is_full,
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
+            promised: log.promised(),
+            last_writes: match self.pair {
+                Some(pair) if pair.matters_to(log) => log
+                    .reign_at(pair.end - 1)
+                    .map_or(LastWrites::Unknown, |last| LastWrites::Within(pair, last)),
+                None if log.acknowledged_within() > committed => LastWrites::Unknown,
+                _ => LastWrites::NotAcknowledged,
+            },
         }
     }
 
@@ -155,13 +183,17 @@ impl Follower {
                 true
             }
             FromLeader::Basis(source) => return cx.store.rest_on(id, *source),
-            FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before } => {
+            FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before } => {
                 cx.store.expect(id, history);
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
+                self.waives = cx.note_waiver(id, epoch_start.max(high_watermark));
                 self.save_commit(cx);
-                return self.confirm_when_synced(cx);
+                if self.waives {
+                    cx.after_sync(AfterSync::FollowerWaived(self.leader, self.session));
+                }
+                return;
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::Readable(high_watermark) if self.has_begun() => {
@@ -177,7 +209,9 @@ impl Follower {
                 self.showing_from = Some(from);
                 return self.show(cx);
             }
-            FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
+            FromLeader::Diverged { history, set_aside } => {
+                cut_back(cx, id, cx.log(id).parting_from(&history), set_aside)
+            }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
                 // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
@@ -189,6 +223,9 @@ impl Follower {
             }
             FromLeader::Discard => discard_damage(cx, id),
         };
+        let log = cx.log(id);
+        self.pair =
+            self.pair.filter(|_| log.stamp().is_some()).map(|it| Pair { end: it.end.min(log.end()), ..it });
         match is_done {
             true => self.open_session(cx),
             false => (self.epoch_start, self.is_setting_aside) = (None, true),
@@ -214,10 +251,12 @@ impl Follower {
             return Ok(());
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
+        let is_saved = self.waives && high_watermark <= log.end();
         cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
-        self.commit(cx, high_watermark);
-        self.confirm_when_synced(cx);
+        if !is_saved {
+            self.commit(cx, high_watermark);
+        }
         Ok(())
     }
 
@@ -225,7 +264,6 @@ impl Follower {
     pub fn handle_adoption(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.commit(cx, high_watermark);
         cx.store.save_commit(self.session.partition);
-        self.confirm_when_synced(cx);
     }
 
     /// An arriving replica leaves the last room to new writes. The controller begins only moves that fit, but it
@@ -291,30 +329,40 @@ impl Follower {
 
     fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.store.save_commit(self.session.partition);
-        if self.saved.replace(saved) != Some(saved) {
+        if !self.waives && self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
     }
 
     /// A log counts in an epoch only from that epoch's start, and with a stamp that says so. The stamp is
-    /// what ranks logs when every replica has restarted.
-    fn confirm_when_synced(&self, cx: &mut Context) {
+    /// what ranks logs when every replica has restarted. Returns whether the log may be confirmed up to `end`.
+    pub fn stamp_if_level(&self, cx: &mut Context, end: Offset) -> bool {
         let Session { partition, epoch, .. } = self.session;
         let log = cx.log(partition);
-        let end = log.end();
-        if self.epoch_start.is_none_or(|start| end < start) || log.is_outdated() && log.stamp().is_none() {
-            return;
+        if self.epoch_start.is_none_or(|start| !(start..=log.end()).contains(&end))
+            || log.is_outdated() && log.stamp().is_none()
+        {
+            return false;
         }
         if log.stamp() != Some(epoch) {
             cx.store.stamp(partition, epoch);
         }
-        cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
+        true
+    }
+
+    /// Both disks have the point. Returns whether its session is still open.
+    pub fn pair_with(&mut self, leader: Sender, Point { session, end }: Point) -> bool {
+        let is_open = self.is_in(leader.id, session) && self.has_begun();
+        if is_open {
+            self.pair = Some(Pair { epoch: session.epoch, end, with: leader.id, run: leader.incarnation });
+        }
+        is_open
     }
 }
 
 /// Returns `false` if records must first be set aside.
-fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
-    if !may_cut(cx, id, parting) {
+fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting, set_aside: Option<Certainty>) -> bool {
+    if !may_cut(cx, id, parting, set_aside) {
         return false;
     }
     mark!("replication: a follower cuts back its log");

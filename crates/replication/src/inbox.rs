@@ -3,17 +3,25 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Now, Offset, PartitionId};
 use smallvec::SmallVec;
 
 use crate::Replicas;
 use crate::context::AfterSync;
+use crate::link::confirmations::Point;
 use crate::link::{BadFrame, FrameReader, LinkId};
 use crate::message::{FromFollower, Message, Session};
 use crate::role::Role;
 
-/// How many messages of a frame are looked at together, before they are handled.
+/// How many batches of a frame are looked at together, before they are appended.
 const LOOK_AHEAD: usize = 32;
+
+pub struct Append {
+    session: Session,
+    high_watermark: Offset,
+    is_point: bool,
+    batch: Batch,
+}
 
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
@@ -63,6 +71,7 @@ impl Replicas {
         }
         if let Some(peer) = self.cx.links.peer(from) {
             peer.heard(now.at);
+            peer.link.iter_mut().for_each(|link| link.owed.note_written(self.cx.store.written()));
         }
     }
 
@@ -98,23 +107,38 @@ impl Replicas {
         frame: &mut FrameReader,
     ) -> Result<usize, BadFrame> {
         let mut batch_bytes = 0;
-        for number in 0.. {
-            if number % LOOK_AHEAD == 0 {
-                self.expect_producers(frame);
+        loop {
+            let message = frame.message();
+            let is_append = matches!(message, Ok(Some(Message::Append { .. })));
+            if !is_append || self.appends.len() == LOOK_AHEAD {
+                self.take_appends(from)?;
             }
-            let Some(message) = frame.message()? else { break };
+            let Some(message) = message? else { break };
             let cx = &mut self.cx;
             match message {
-                Message::Append { session, high_watermark } => {
-                    let batch = frame.batch()?;
+                Message::Append { session, high_watermark, is_point } => {
+                    let batch = frame.batch().inspect_err(|_| self.appends.clear())?;
                     batch_bytes += batch.len();
-                    match self.roles.get_mut(&session.partition) {
-                        Some(Role::Follower(follower)) if follower.is_in(from, session) => {
-                            follower.append(cx, batch, high_watermark)?;
-                            follower.tell_readers_of_commit(cx);
-                        }
-                        _ => _ = self.refuse_if_ended(from, session.partition, session.epoch),
-                    }
+                    self.appends.push(Append { session, high_watermark, is_point, batch });
+                }
+                Message::Point(session, end) => {
+                    batch_bytes += 1;
+                    let is_level = matches!(self.roles.get(&session.partition),
+                        Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
+                    cx.links
+                        .peer(from)
+                        .into_iter()
+                        .for_each(|it| it.owe(is_level.then_some(Point { session, end })));
+                }
+                Message::Synced(count) => {
+                    batch_bytes += 1;
+                    let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
+                    link.into_iter().for_each(|link| link.owed.theirs = count);
+                }
+                Message::Confirmed { synced, paired } => self.handle_confirmed(from, synced, paired)?,
+                Message::Declined(number) => {
+                    let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
+                    link.map_or(Ok(()), |link| link.awaited.decline(number))?
                 }
                 Message::ToFollower(session, said) => {
                     batch_bytes += said.credited_bytes();
@@ -165,11 +189,33 @@ impl Replicas {
 
     /// Looking up a producer misses the cache three times, which is most of what a small batch costs a follower.
     /// In a tight loop the processor overlaps those misses.
-    fn expect_producers(&self, frame: &FrameReader) {
-        let with_log = |(id, producer)| Some((self.cx.store.log(id)?, producer));
-        let ahead: SmallVec<[_; LOOK_AHEAD]> =
-            frame.producers_ahead(LOOK_AHEAD).filter_map(with_log).collect();
+    fn take_appends(&mut self, from: BrokerId) -> Result<(), BadFrame> {
+        let mut appends = std::mem::take(&mut self.appends);
+        let with_log = |it: &Append| {
+            Some((self.cx.store.log(it.session.partition)?, it.batch.header().sequence()?.producer))
+        };
+        let ahead: SmallVec<[_; LOOK_AHEAD]> = appends.iter().filter_map(with_log).collect();
         ahead.into_iter().for_each(|(log, producer)| log.expect_producer(producer));
+
+        for Append { session, high_watermark, is_point, batch } in appends.drain(..) {
+            let end = batch.header().end_offset();
+            let is_level = match self.roles.get_mut(&session.partition) {
+                Some(Role::Follower(follower)) if follower.is_in(from, session) => {
+                    follower.append(&mut self.cx, batch, high_watermark)?;
+                    follower.tell_readers_of_commit(&mut self.cx);
+                    is_point && follower.stamp_if_level(&mut self.cx, end)
+                }
+                _ => {
+                    self.refuse_if_ended(from, session.partition, session.epoch);
+                    false
+                }
+            };
+            if let Some(peer) = self.cx.links.peer(from).filter(|_| is_point) {
+                peer.owe(is_level.then_some(Point { session, end }));
+            }
+        }
+        self.appends = appends;
+        Ok(())
     }
 
     /// A fence ends the epoch of every partition that the broker led.

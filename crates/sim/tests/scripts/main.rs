@@ -21,6 +21,7 @@ mod follower_reads;
 mod full_disks;
 mod going_on;
 mod histories;
+mod last_writes;
 mod load;
 mod lost_leaders;
 mod moves;

@@ -363,7 +363,8 @@ impl Journal {
             self.measure_at = now + MEASURE_EVERY;
         }
         // A high watermark follows the last records of a log that falls quiet.
-        let must_hint = frame.payload.has_commit || frame.payload.has_records && self.hint_at <= now;
+        let must_hint =
+            if frame.payload.has_records { self.hint_at <= now } else { frame.payload.has_commit };
         if must_hint {
             self.hint_at = now + HINT_EVERY;
         }
