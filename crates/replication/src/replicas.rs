@@ -13,7 +13,9 @@ use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::expiry::Expiries;
+use crate::inbox::Append;
 use crate::inquiry::{Inquiries, Leftover};
+use crate::link::confirmations::Point;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -54,6 +56,9 @@ pub struct Replicas {
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     jobs: Vec<Job>,
+    /// Both are empty between calls.
+    pub(crate) points: Vec<Point>,
+    pub(crate) appends: Vec<Append>,
 }
 
 impl Replicas {
@@ -109,6 +114,8 @@ impl Replicas {
             must_exit: false,
             credits: Vec::new(),
             jobs: Vec::new(),
+            points: Vec::new(),
+            appends: Vec::new(),
         }
     }
 
@@ -153,6 +160,7 @@ impl Replicas {
         self.set_time(now);
         self.read_storage_notices();
         self.release_synced();
+        self.confirm_to_leaders();
         self.review_barrier();
         let health = self.cx.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
@@ -194,7 +202,7 @@ impl Replicas {
         self.send_questions(outputs);
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        self.cx.links.flush(outputs);
+        self.cx.links.flush(now.at, &self.cx.store, outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
@@ -222,14 +230,8 @@ impl Replicas {
         let synced = cx.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
             match then {
-                AfterSync::LeaderHolds(id, epoch, end) => match self.roles.get_mut(&id) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
-                    _ => {}
-                },
-                AfterSync::FollowerHolds(leader, session, end) => match self.roles.get(&session.partition) {
-                    Some(Role::Follower(follower)) if follower.is_in(leader, session) => {
-                        cx.links.send(leader, &Message::ToLeader(session, FromFollower::Synced(end)));
-                    }
+                AfterSync::LeaderHolds(id, epoch) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.advance(cx),
                     _ => {}
                 },
                 AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
@@ -238,6 +240,9 @@ impl Replicas {
                 },
                 AfterSync::FollowerSaved(leader, session, saved) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
+                }
+                AfterSync::FollowerWaived(leader, session) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Waived));
                 }
                 AfterSync::LeaderDeleted(id, epoch, start) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_start(cx, start),

@@ -10,9 +10,10 @@ use shoal_metadata::Standing;
 use shoal_storage::Log;
 
 use super::Leader;
+use super::pairs::{Cut, Shown};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::{Fingerprint, Fingerprints};
-use crate::message::{FromLeader, Message, Position, Session};
+use crate::message::{FromLeader, LastWrites, Message, Position, Session};
 
 /// A comparison of batches that is under way. The session carries none meanwhile.
 pub struct Matching {
@@ -30,6 +31,8 @@ pub struct Matching {
 enum Finding {
     Alike,
     DifferFrom(Offset),
+    /// We have compacted the batch at this offset away.
+    Unproven(Offset),
     NotShown,
     Loading,
 }
@@ -61,6 +64,9 @@ impl Matching {
                 Some(first) if first.base < committed && start < self.from => {
                     (self.from, self.alike_until) = (0, 0)
                 }
+                Some(first) if ours.first_in(first.base..first.end).is_none() => {
+                    return Finding::Unproven(first.base);
+                }
                 Some(first) => return Finding::DifferFrom(first.base),
                 None => self.alike_until = until,
             }
@@ -71,6 +77,15 @@ impl Matching {
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {
         self.last.is_some_and(|last| !log.has_reign(last, self.end))
+    }
+
+    pub(super) fn shows_to(&self, log: &Log) -> Shown {
+        match self.last_writes {
+            _ if self.has_commit_beyond(log) => Shown::Committed,
+            LastWrites::Within(pair, last) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
+            LastWrites::Unknown if self.has_parted_from(log) => Shown::Unsure,
+            _ => Shown::Covered,
+        }
     }
 
     /// Whether it holds committed records that this log is known never to have had.
@@ -148,9 +163,16 @@ impl Leader {
         let (session, theirs) = (matching.session, matching.theirs);
         match matching.go_on(cx, id, follower.counts()) {
             Finding::Alike => self.begin_session(cx, with, session, theirs),
-            Finding::DifferFrom(offset) => {
+            finding @ (Finding::DifferFrom(offset) | Finding::Unproven(offset)) => {
                 mark!("replication: a follower's batch is not found at the leader");
-                self.part_with(cx, with, session, theirs, Some(offset));
+                self.part_with(
+                    cx,
+                    with,
+                    session,
+                    theirs,
+                    Some(offset),
+                    matches!(finding, Finding::DifferFrom(_)),
+                );
             }
             Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
@@ -175,6 +197,7 @@ impl Leader {
         session: Session,
         theirs: Position,
         differs_from: Option<Offset>,
+        shows_revert: bool,
     ) {
         if self.must_yield(cx, follower, theirs, differs_from) {
             mark!("replication: a leader yields to a follower whose records it lacks");
@@ -183,10 +206,17 @@ impl Leader {
             cx.after_sync(AfterSync::Reverted);
             cx.is_reverted = true;
         } else {
-            self.note_compared(cx, follower);
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
-            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+            let Some(follower) = self.follower(follower) else { return };
+            follower.cut = Some(Box::new(Cut { session, theirs, history, shows_revert, since: cx.now.at }));
+            if let LastWrites::Within(pair, _) = theirs.last_writes
+                && differs_from.is_some_and(|from| from < pair.end)
+            {
+                follower.shown = Shown::Beyond(pair);
+            }
+            self.release_cuts(cx);
+            self.watch(cx);
         }
     }
 

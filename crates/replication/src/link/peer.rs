@@ -4,10 +4,14 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batch, BrokerId, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, threshold};
+use shoal_base::{
+    Batch, BrokerId, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, mark, threshold,
+};
+use shoal_storage::Ticket;
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
+use super::confirmations::{Awaited, Owed, Point};
 use super::{FrameWriter, LinkId};
 use crate::Output;
 use crate::message::{FromFollower, FromLeader, Message, Session};
@@ -63,6 +67,8 @@ pub struct Link {
     /// Totals of batch bytes.
     pub sent: u64,
     pub credited: u64,
+    pub awaited: Awaited,
+    pub owed: Owed,
     pub backlog: Backlog,
     pub answer_times: AnswerTimes,
     /// Consumers have read one of our copies of the peer's logs.
@@ -123,13 +129,57 @@ impl Peer {
         self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW.get())
     }
 
+    /// Nothing is confirmed until it is [asked to](Self::ask_to_confirm).
     pub fn send_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {
+        self.send_timed(now, &Message::Append { session, high_watermark, is_point: false }, Some(batch));
+    }
+
+    /// For a new batch, whose end is to be confirmed.
+    pub fn push_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {
+        self.send_timed(now, &Message::Append { session, high_watermark, is_point: true }, Some(batch));
+        let point = Point { session, end: batch.header().end_offset() };
+        self.link.iter_mut().for_each(|link| link.awaited.add(point));
+    }
+
+    /// The follower has been sent the log this far.
+    pub fn ask_to_confirm(&mut self, now: Moment, session: Session, end: Offset) {
+        self.send_timed(now, &Message::Point(session, end), None);
+        self.link.iter_mut().for_each(|link| link.awaited.add(Point { session, end }));
+    }
+
+    pub(super) fn tell_own_sync(&mut self, now: Moment, written: Ticket, synced: Ticket) {
+        if let Some(news) = self.link.as_mut().and_then(|link| link.awaited.news(written, synced)) {
+            self.send_timed(now, &news, None);
+        }
+    }
+
+    /// A message without a batch counts as one byte.
+    fn send_timed(&mut self, now: Moment, message: &Message, batch: Option<&Batch>) {
         let Some(link) = &mut self.link else { return };
-        link.outbox.message(&Message::Append { session, high_watermark });
-        link.outbox.batch(batch);
-        link.sent += batch.len() as u64;
+        link.outbox.message(message);
+        batch.into_iter().for_each(|batch| link.outbox.batch(batch));
+        link.sent += batch.map_or(1, |batch| batch.len() as u64);
         link.answer_times.note_send(now, link.sent);
         self.silent_since.get_or_insert(now);
+    }
+
+    /// Numbers a point that the peer has sent. With `None` we decline it.
+    pub fn owe(&mut self, point: Option<Point>) {
+        let Some(link) = &mut self.link else { return };
+        let number = link.owed.add(point);
+        if point.is_none() {
+            link.outbox.message(&Message::Declined(number));
+        }
+    }
+
+    /// `pair` says whether the point's session is still open.
+    pub fn confirm(&mut self, synced: Ticket, mut pair: impl FnMut(Point) -> bool) {
+        let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
+        for (number, _) in owed.take_paired(synced).filter(|&(_, point)| !pair(point)) {
+            mark!("replication: a session ends between a batch and its confirmation");
+            outbox.message(&Message::Declined(number));
+        }
+        owed.news().into_iter().for_each(|news| outbox.message(&news));
     }
 
     pub fn send_on_credit(&mut self, now: Moment, session: Session, message: FromLeader) {
@@ -141,7 +191,7 @@ impl Peer {
         }
     }
 
-    /// Writes wait for the answer as they do for that to a batch, so it is timed in the same way.
+    /// Writes may wait for the answer as they do for that to a batch, so it is timed in the same way.
     pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
         self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
@@ -211,6 +261,8 @@ impl Peer {
             outbox,
             sent: 0,
             credited: 0,
+            awaited: Awaited::default(),
+            owed: Owed::default(),
             backlog,
             answer_times,
             has_readers: false,

@@ -120,6 +120,7 @@ fn starved_failover_is_late() {
 #[should_panic(expected = "writes resume beside a slow leader of which nobody complains")]
 fn slow_and_lossy_leader() {
     apart(async |sim| {
+        take_two_rounds(sim).await;
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         sim.delay_jobs(A, JobKind::Journal, ms(400));
