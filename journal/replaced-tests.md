@@ -809,6 +809,8 @@ An independent check read the differences of the test folders, the cases, the st
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
+| `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | Not yet checked. |
+| `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | Not yet checked. |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Stricter. (An independent check, by reading.) |
 
 ## Turns without pairs
@@ -854,6 +856,25 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | Not yet checked. |
 | The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | Not yet checked. |
 | `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Not yet checked. |
+
+## Writes in one round
+
+"Two rounds" means under `auto.gone.after.ms`, where a write is acknowledged as it was before [one round](one-round.md).
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `committed_unbeknown`, in four scripts | It cut a leader off before its own sync, after which nothing commits any more. It now does so just after the acknowledgement, and asserts that no follower knows. | Not yet checked. |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside` | They expected a file with no alarm, and now demand an alarm. | Not yet checked. |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside`, `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` | As before with two rounds. With one the file may end in `.uncertain`, with the same alarm. | Not yet checked. |
+| `two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them`, `…_that_is_up_and_out_of_sync` | As before with two rounds, and with one after a pause of 50 ms. With no pause that copy leads and nothing is lost, which two scripts of `last_writes.rs` demand. | Not yet checked. |
+| `a_process_that_crashes_counts_at_once_beside_machines_that_never_return` | The same two ways. **With one round and no pause the promise is weaker:** the last write is served once a second replica is back (`a_lone_replica_that_has_restarted_…`). | Not yet checked. |
+| `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | Not yet checked. |
+| `a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late` | The same two ways. **With one round and no pause it is weaker:** after two overrides, the record leaves the log. | Not yet checked. |
+| `a_record_that_was_given_up_replaces_no_value_in_any_copy`, and its twin | They compare two copies, of which one may have put off its last pass. Quicker writes made other segments, and showed that. Both must now compact to the end. | Not yet checked. |
+| Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | Not yet checked. |
+| `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | Not yet checked. |
+| `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | Not yet checked. |
+| The audit's false alarms | `.uncertain` is excused for a broker that an operator gave up or whose disk was exchanged, and after a take-over. | Not yet checked. |
 
 ## What we learnt
 

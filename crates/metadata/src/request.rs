@@ -57,7 +57,8 @@ pub enum Request {
         is_failing: bool,
     },
     ReportRefusals(Refusals),
-    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
+    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed,
+    /// from its own log or from a follower's.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
     ReportUnreadable {
         found: Unreadable,
@@ -111,7 +112,7 @@ impl Request {
     }
 }
 
-/// A leader's wish for a new in-sync set, whose members it vouches for.
+/// A leader's wish for a new in-sync set.
 ///
 /// If `version` is the partition's, the controller raises it whether or not it grants the wish. Once the
 /// leader sees a newer version, it therefore knows that the proposal can no longer take effect.
@@ -121,6 +122,24 @@ pub struct InSyncProposal {
     pub version: u32,
     /// The leader is among them.
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The members are to be trusted, and the others dropped.
+    Vouch,
+    Pin(Pin),
+    /// The other member is to lead. It holds all that was committed, and more that may have been acknowledged.
+    MakeWay,
+}
+
+/// A leader that is left alone vouches for nobody. The other member that it proposes led an earlier epoch, and said then that
+/// it had synced the log this far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub paired_in: LeaderEpoch,
+    pub end: Offset,
 }
 
 impl InSyncProposal {
@@ -135,7 +154,8 @@ impl InSyncProposal {
             return true;
         };
         let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
-        partition.in_sync().all(|member| self.names(member))
+        self.purpose == Purpose::Vouch
+            && partition.in_sync().all(|member| self.names(member))
             && trusted.count() >= topic.config.min_in_sync_of(partition)
     }
 }

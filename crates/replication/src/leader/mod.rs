@@ -1,9 +1,8 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
-//! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
-//! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
-//! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
-//! if it is ever told to drop them.
+//! A write is *committed* once every copy that counts has synced it and knows that we have, and the high watermark then passes
+//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* at
+//! once, unless a copy has given no [waiver](crate::pair), and must first sync that high watermark too.
 
 mod deletion;
 mod drought;
@@ -12,6 +11,7 @@ mod generations;
 mod in_sync;
 mod matching;
 mod overhang;
+mod pairs;
 mod progress;
 mod readers;
 mod retries;
@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, History, SequenceCheck};
+use shoal_storage::{Cutoffs, History, Log, SequenceCheck, Ticket};
 use smallvec::SmallVec;
 
 use self::drought::Drought;
@@ -33,7 +33,10 @@ use self::retries::Doubted;
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};
+use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
+use crate::pair::Pair;
+use crate::role::Memory;
 use crate::usage::UsageCounter;
 
 pub struct Leader {
@@ -43,6 +46,9 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
+    pub pair: Option<Pair>,
+    /// Our own waiver holds once this is synced.
+    waiver: Option<Ticket>,
     elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
@@ -52,8 +58,10 @@ pub struct Leader {
     /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
     min_isr: usize,
     own: Durability,
+    /// The ends of our log that `own` has yet to reach.
+    unsynced: VecDeque<(Ticket, Offset)>,
     followers: SmallVec<[Progress; 2]>,
-    /// Every copy that counts has synced a high watermark of at least this.
+    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
     pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
@@ -90,28 +98,32 @@ impl Leader {
         cx: &mut Context,
         id: PartitionId,
         epoch: LeaderEpoch,
-        committed_within: Option<Reach>,
+        Memory { committed_within, pair }: Memory,
     ) -> Self {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
         cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
+        let waiver = cx.note_waiver(id, epoch_start).then(|| cx.store.written());
         cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
-        cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
+        cx.after_sync(AfterSync::LeaderHolds(id, epoch));
         cx.notices.push_back(Notice::Elected(id));
         Self {
             id,
             epoch,
             epoch_start,
             committed_within,
+            pair: pair.map(|it| Pair { end: it.end.min(epoch_start), ..it }),
+            waiver,
             elected_at: cx.now.at,
             version: 0,
             safe_isr: usize::MAX,
             min_isr: usize::MAX,
             own: Durability::default(),
+            unsynced: VecDeque::from([(cx.store.written(), epoch_start)]),
             followers: SmallVec::new(),
             acknowledged: 0,
             waiting: VecDeque::new(),
@@ -170,9 +182,30 @@ impl Leader {
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }
+        self.review_waiver(cx);
+        self.release_cuts(cx);
+        if self.pinned(cx) > cx.log(self.id).committed() {
+            // They are committed as of the pair's epoch.
+            let within = self.committed_within;
+            self.commit(cx, self.pinned(cx));
+            self.committed_within = within;
+        }
         self.advance(cx);
-        self.tell_high_watermark(cx);
+        self.tell_high_watermark(cx, Progress::counts);
         self.watch(cx);
+    }
+
+    fn review_waiver(&mut self, cx: &mut Context) {
+        if self.waiver.is_some() != cx.waives(self.id) {
+            let committed = cx.log(self.id).committed();
+            self.waiver =
+                cx.note_waiver(self.id, self.epoch_start.max(committed)).then(|| cx.store.written());
+            self.save_commit(cx);
+        }
+    }
+
+    fn has_waived(&self, cx: &Context) -> bool {
+        self.waiver.is_some_and(|ticket| ticket <= cx.store.synced())
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -248,7 +281,7 @@ impl Leader {
                 if *sent != base_offset {
                     cx.pace.note_missed(batch.len());
                 } else if peer.has_room() {
-                    peer.send_batch(now, *session, high_watermark, &batch);
+                    peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
                 } else {
                     mark!("replication: a link's window is full");
@@ -260,15 +293,43 @@ impl Leader {
             cx.store.demand_receipt();
         }
         cx.store.append(cx.now, self.id, batch);
-        cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
+        self.unsynced.push_back((cx.store.written(), end));
+        // Otherwise the confirmation of a follower comes later.
+        if self.safe_isr == 1 {
+            cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch));
+        }
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
         self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
     }
 
-    pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
-        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
+    pub fn handle_synced(&mut self, now: Moment, log: &Log, from: BrokerId, Point { session, end }: Point) {
+        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
+            && follower.durability.records.synced <= Some(end)
+        {
+            follower.durability.records.reach(end, log.end(), now);
+        }
+    }
+
+    pub fn handle_paired(&mut self, cx: &mut Context, from: BrokerId, point @ Point { session, end }: Point) {
+        self.handle_synced(cx.now.at, cx.log(self.id), from, point);
+        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end)) {
+            follower.durability.paired.reach(end, end, cx.now.at);
+            self.advance(cx);
+        }
+    }
+
+    /// A follower owes its pair only once our own disk has done its part.
+    fn review_progress(&mut self, cx: &mut Context) {
         self.advance(cx);
+        let Some(synced) = self.own.records.synced.filter(|&it| it > cx.log(self.id).committed()) else {
+            return;
+        };
+        for Durability { records, paired, .. } in self.followers.iter_mut().map(|it| &mut it.durability) {
+            if paired.synced < records.synced.min(Some(synced)) {
+                paired.owe(synced, cx.now.at);
+            }
+        }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
@@ -276,12 +337,15 @@ impl Leader {
         self.advance(cx);
     }
 
-    /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
-    fn advance(&mut self, cx: &mut Context) {
+    /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
+    pub fn advance(&mut self, cx: &mut Context) {
+        while let Some((_, end)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= cx.store.synced()) {
+            self.own.records.reach(end, self.unsynced.back().map_or(end, |&(_, last)| last), cx.now.at);
+        }
         if self.isr_size() < self.safe_isr {
             return;
         }
-        let held = self.held_by_all(|copy| copy.records.synced);
+        let held = self.held_by_all(self.own.records.synced, |copy| copy.paired.synced);
         if held > cx.log(self.id).committed() {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
@@ -290,28 +354,37 @@ impl Leader {
                 self.confirmed_round = self.confirmed_round.max(round);
             }
         }
-        let known = self.held_by_all(|copy| copy.high_watermark.synced);
+        let own =
+            if self.has_waived(cx) { Some(held) } else { self.own.high_watermark.synced.min(Some(held)) };
+        let known = self.held_by_all(own, |copy| copy.high_watermark.synced);
         if known > self.acknowledged {
             (self.acknowledged, self.stuck) = (known, false);
             self.acknowledge(cx);
         }
     }
 
-    fn held_by_all(&self, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
+    fn held_by_all(&self, own: Option<Offset>, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
         let counted = self.followers.iter().filter(|follower| follower.counts());
-        counted.map(|follower| synced(&follower.durability)).fold(synced(&self.own), Option::min).unwrap_or(0)
+        counted.map(|follower| synced(&follower.durability)).fold(own, Option::min).unwrap_or(0)
     }
 
-    /// Raises the high watermark, and has every copy sync it.
+    /// Raises the high watermark. The copies with a waiver sync it with the next batch, or after the next review.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
-        cx.store.save_commit(self.id);
-        cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, high_watermark));
         cx.notices.push_back(Notice::Readable(self.id));
-        self.own.high_watermark.owe(high_watermark, cx.now.at);
-        self.tell_high_watermark(cx);
+        if !self.has_waived(cx) {
+            self.save_commit(cx);
+        }
+        self.tell_high_watermark(cx, Progress::needs_high_watermark);
+        self.watch(cx);
+    }
+
+    fn save_commit(&mut self, cx: &mut Context) {
+        let saved = cx.store.save_commit(self.id);
+        cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
+        self.own.high_watermark.owe(saved, cx.now.at);
     }
 
     fn lacks_replicas(&self) -> bool {
@@ -348,6 +421,8 @@ impl Leader {
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_overhang(cx);
+        let committed = cx.store.save_commit(self.id);
+        cx.store.waive(self.id, cx.log(self.id).waived_until().min(committed.max(self.epoch_start)));
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));

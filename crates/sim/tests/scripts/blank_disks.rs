@@ -94,7 +94,7 @@ fn copies_in_sync_that_are_all_unmounted_are_waited_for() {
     });
 }
 
-/// Whether there is an alarm depends on whether C's disk has had the time to learn that its record was committed.
+/// The words of the alarm depend on whether C's disk has had the time to learn that its record was committed.
 #[test]
 fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
     for quiet_for in [ms(0), ms(2000)] {
@@ -122,10 +122,8 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
                 Vec::from_iter(all.filter(|(name, _)| name.starts_with("set-aside.")))
             };
             let before = kept();
-            assert!(
-                matches!(&before[..], [(name, 1..)] if name.ends_with(".t-0.1-2.committed")),
-                "{before:?}"
-            );
+            let ending = if quiet_for.is_zero() { last_write_set_aside(sim) } else { ".t-0.1-2.committed" };
+            assert!(matches!(&before[..], [(name, 1..)] if name.ends_with(ending)), "{before:?}");
             sim.cut_power(C);
             sim.start(C);
             sim.settle().await;
@@ -152,8 +150,9 @@ fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
 
         sim.restore(&unmounted, Drive::BOTH);
         sim.start(C);
-        let files = || sim.image().broker(C).unwrap().set_aside.unconfirmed_files;
+        let files = || sim.image().broker(C).unwrap().set_aside.committed_files;
         sim.expect(FAILOVER, "C sets the record aside", || files() == 1).await;
+        assert_eq!(sim.image().losses().open(), 1);
     });
 }
 
