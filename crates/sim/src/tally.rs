@@ -43,6 +43,8 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:>12} {:>7}", "times", "seeds")?;
-        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12} {:>7}  {what}", self.runs_with(what)))
+        self.counts
+            .iter()
+            .try_for_each(|(what, count)| writeln!(f, "{count:>12} {:>7}  {what}", self.runs_with(what)))
     }
 }

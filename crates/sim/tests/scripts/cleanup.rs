@@ -359,7 +359,8 @@ fn records_expire_once_two_clocks_that_were_behind_together_agree_again() {
 fn retention_by_size_counts_what_a_topics_codec_adds_to_tiny_batches() {
     for codec in ["gzip", "snappy", "lz4", "zstd"] {
         script(Setup::of(3), async move |sim| {
-            let config = [("compression.type", codec), ("retention.bytes", "4000"), ("segment.bytes", "1024")];
+            let config =
+                [("compression.type", codec), ("retention.bytes", "4000"), ("segment.bytes", "1024")];
             let partition = sim.create_partition_with("t", &sim.brokers(), &config).await;
             let mut producer = sim.producer(&partition).await;
             (producer.least_record_bytes, producer.record_bytes) = (1, 1);

@@ -141,7 +141,8 @@ impl Ledger {
         let allows = |term: &Term| {
             let is_old =
                 |most| self.record_at(partition, last).is_none_or(|(_, it)| self.has_aged(it, most, term));
-            let framing = if self.was_ever(partition, |it| it.recompression.is_some()) { FRAMING_BYTES } else { 0 };
+            let framing =
+                if self.was_ever(partition, |it| it.recompression.is_some()) { FRAMING_BYTES } else { 0 };
             let bytes = |(_, record): (_, &Written)| record.bytes + framing * usize::from(record.ends_batch);
             let is_surplus = |most| self.after(partition, last, term).map(bytes).sum::<usize>() >= most;
             term.cleanup.max_age_ms.is_some_and(is_old) || term.cleanup.max_bytes.is_some_and(is_surplus)

@@ -184,7 +184,16 @@ impl Ledger {
     fn add(&mut self, partition: &TopicPartition, id: RecordId, padding: Option<usize>) {
         let (floor, sent_ms, partition) = (self.end(partition), self.clocks.unix_ms, partition.clone());
         let bytes = padding.unwrap_or(0) + OVERHEAD_BYTES;
-        let written = Written { partition, padding, bytes, ends_batch: false, sent_ms, is_backfill: false, floor, offset: None };
+        let written = Written {
+            partition,
+            padding,
+            bytes,
+            ends_batch: false,
+            sent_ms,
+            is_backfill: false,
+            floor,
+            offset: None,
+        };
         self.writers[id.writer as usize].records.push(written);
     }
 
