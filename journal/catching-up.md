@@ -35,3 +35,31 @@ The window grows until answers come 75 ms later than the quickest. What protects
 
 Our first guess was that the usual wait is known from before the catching up. But it changes just then: writes wait for three copies again, one of them perhaps far away. In our first runs, where links also
 lacked TCP_NODELAY, the rate stayed at its least for 1.5 s, until the median had moved. Now what was usual is forgotten as soon as the least rate has not helped, and after a minute anyway.
+
+## Measured
+
+The last release and `584ded63` took turns on a quiet 32-core machine, three runs each. The release got 300 MB, since it is slow, so the sizes differ.
+
+| MB a second | Release | Now | The disk then |
+|---|--:|--:|--:|
+| One-record batches on loopback, 1 GB | 90, 96, 94 | 1,402, 1,405, 1,329 | 1,822, 1,551, 1,784 |
+| The brokers' CPU seconds for a GB of those | 13.4 to 14.2 | 4.6 to 4.7 | |
+| Batches of 500 KB at 2 ms, 3 GB | 280, 275, 247 | 812, 894, 858 | 1,594, 1,894, 1,824 |
+| The same beside writers | not run | 276, 540, 158 | 317, 1,687, 1,524 |
+| Their p99 in ms, and their usual one | | 29 (12), 17 (11), 18 (10) | |
+
+On a busy machine, 3 GB at 40 ms came at 571, 568 and 534 MB a second, where the disk took 936, 683 and 843. A follower that had missed 20 s of 30 MB a second there was back in 4.1, 4.2 and 15.1 s. The last run met a load average of 170.
+The parts were not timed one by one.
+
+## What is missed
+
+The goals were 80% of the disk, and a p99 within 1.5 times the usual one.
+
+- **Loopback reaches 74 to 91%, and 2 ms only half.** There every packet passes a switch of one thread, which we suspect but did not measure.
+- **At 40 ms new connections take about 1.3 s to reach their speed.** A first range needed 250 to 540 ms. After that the rate was the disk's.
+- **Writers' p99 is 1.5 to 2.4 times the usual one,** on a disk that all three brokers share, and the rate varies threefold. The pace settles where two intervals in five are slow, and does not ask by how much. Falling further for a worse interval is the next thing to try.
+- **The last batches hurt most on a long line.** Up to 40 MB are still in the leader's memory, and go on the link. Waits rose from 90 to 200 ms for that second. We lowered the least rate from 2.5 times what is missed to twice, with no gain that we could show.
+  Sending flushed batches as ranges while they are still in memory would leave 16 MB.
+- **Only the sender's writers set the pace.** Those of a receiver count only where they share partitions with it.
+
+Two early results were the rig's. Deleting the wiped broker's files stalled the shared disk for half a second, which went away with a sync. And connections that had been opened before the delay was set kept writers waiting for seconds.

@@ -30,3 +30,14 @@ Homecoming, moves for load and ElectLeaders wait for such a replica. Any other e
 
 Each step is followed by a pause in proportion to its share of all that is stored, so a pass ends within `scrub.period.ms`. It reads ranges as a transfer does, and no longer passes through the memory of consumers' reads.
 A day would take 116 MB a second at 10 TB, which is half of a plain cloud disk for ever. Three days take 39.
+
+## Measured
+
+Three runs each on a busy machine, Shoal and Kafka in turn. The release's figures are an independent check's.
+
+| | Release | Now | Kafka | Writers' p99 in ms, and their usual one |
+|---|--:|--:|--:|--:|
+| Draining 2,000 replicas | 68 s | 4.4, 4.6, 4.2 s | 9.3, 8.9, 7.6 s | 34 (45), 30 (38), 29 (19) |
+| Leaders return, 20,000 partitions | 145 s | 10.4, 10.4, 10.3 s | not run | 55 (27), 25 (8), 43 (16) |
+
+Both include the 3 s for which the broker must serve first. In the second row writers wait two to three times as long as usual. That covers the opening of 20,000 sessions too, and we have not told the two apart.
