@@ -185,7 +185,7 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition.leader.is_some_and(|leader| !self.is_gone(leader, id, partition)) {
+            if partition.leader.is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition)) {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -213,6 +213,14 @@ impl World {
             || self.is_useless(leader)
             || self.has_lost_its_address(leader)
             || peers.all(|peer| self.is_cut_off(id, leader, peer))
+    }
+
+    /// A useless leader whose only follower has restarted keeps its place while it runs. The 15 s begin when it ends.
+    fn must_stay(&self, leader: BrokerId, partition: &Partition) -> bool {
+        let followers = Vec::from_iter(partition.replicas.iter().filter(|it| it.broker != leader && it.is_in_sync()));
+        matches!(followers[..], [only] if only.standing == Standing::Suspect)
+            && self.is_registered(leader)
+            && self.is_useless(leader)
     }
 
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or

@@ -356,3 +356,20 @@ fn a_leader_is_replaced_whose_links_hang_now_one_way_and_now_the_other() {
         loads.into_iter().chain([trouble]).for_each(|task| sim.cancel(task));
     });
 }
+
+#[test]
+fn a_lone_restarted_follower_is_due_to_lead_only_once_its_useless_leader_has_ended() {
+    apart(async |sim| {
+        sim.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.delay_metadata(A, secs(30));
+        sim.cut_power(B);
+        sim.start(B);
+        sim.sleep(secs(17)).await;
+        assert_eq!(sim.leader_of(&partition), Some(A));
+        sim.crash(A);
+        sim.expect(secs(5), "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        sim.heal();
+        assert_eq!(producer.write().await, 1);
+    });
+}
