@@ -50,7 +50,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 - That the other replica of a pair could stay trusted. A leader in between may lack the pinned record and have a later stamp. Once it is taken back, its old disk outranks a member that remembers.
 - That a reverted leader need heed only running followers, since a restarted one cannot tell whether its tail was acknowledged. It need not tell: to keep the tail is right in both histories. That costs an election only if no other trusted
   follower answers, as with two copies whose leader crashes amid a write.
-- That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that.
+- That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that. Six of another 2,000 made it again in a later epoch, so the lineage now notes where an added partition began.
 - That a follower which is cut in the epoch of its own stamp has met a reverted leader. One that is out of sync is also cut where its leader has compacted its last writes, and four seeds of 300 raised a false alarm. The leader now says which it is.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
@@ -62,6 +62,7 @@ All of this concerns the writes of about the last 30 ms, and none of it holds un
 - After `shoal gone`, two old disks that lack only those writes are no longer found out by another partition's log. The records are set aside with an alarm if the absentee returns.
 - That alarm can be false, since an acknowledged record and an unacknowledged one leave the same bytes.
 - A removed replica that was away, and has restarted, sets them aside with an event but no alarm if a reverted leader has lost them.
+- If all records of an added partition are that recent, and a restored cluster adds it again in the same epoch and leaves that epoch without a write, the absentee cuts them unseen.
 - A pin drops the third replica, which can then no longer lead by itself.
 - A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them.
 

@@ -871,6 +871,8 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | Not yet checked. |
 | `a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late` | The same two ways. **With one round and no pause it is weaker:** after two overrides, the record leaves the log. | Not yet checked. |
 | `a_record_that_was_given_up_replaces_no_value_in_any_copy`, and its twin | They compare two copies, of which one may have put off its last pass. Quicker writes made other segments, and showed that. Both must now compact to the end. | Not yet checked. |
+| The case `absentee-returns-with-more` | It takes the alarm and the file of either kind. | Not yet checked. |
+| The simulator's exit with an error | A job that ended as the process died wrote its discarded memo again (seed 1321 of `e87c2677`). A real one has lost its name by then. | Not yet checked. |
 | Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | Not yet checked. |
 | `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | Not yet checked. |
 | `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | Not yet checked. |

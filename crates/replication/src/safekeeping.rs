@@ -44,7 +44,7 @@ pub fn may_remove(
 ) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
-        false => has_other_batch,
+        false => has_other_batch || lacking_from(cx, id, parting) < paired,
     };
     let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };
     let reason = match lacking_from(cx, id, parting) {
@@ -64,6 +64,7 @@ fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
     let (log, lineage) = (cx.log(id), cx.image.lineage(id));
     lacking_from(cx, id, parting) < log.acknowledged_within()
         && (parting.is_epoch_reused
+            || log.agreed_epoch() > cx.image.partition(id).map(|it| it.epoch)
             || lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
 }
 

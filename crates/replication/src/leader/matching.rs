@@ -105,7 +105,10 @@ impl Leader {
         session: Session,
         theirs: Position,
     ) {
-        let committed = cx.log(self.id).committed().min(theirs.committed);
+        // What that run has committed of our pair, it has committed with our copy.
+        let run = self.follower(with).map(|it| it.incarnation);
+        let paired = self.pair.filter(|it| (it.with, Some(it.run)) == (with, run)).map_or(0, |it| it.end);
+        let committed = cx.log(self.id).committed().max(paired).min(theirs.committed);
         if let Some(follower) = self.follower(with) {
             // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
             let from = committed.saturating_sub(Offset::from(!follower.counts() && can_both_read(cx, with)));

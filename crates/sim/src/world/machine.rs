@@ -261,9 +261,13 @@ impl World {
             return;
         };
         info!("exits: {outcome:?}");
-        if outcome.is_err() {
-            self.machine(broker).discard_memos();
-        }
+        // A real memo that is discarded takes no further write, so the jobs that still end must come first.
+        let kill = |world: &mut Self| {
+            world.kill(broker);
+            if outcome.is_err() {
+                world.machine(broker).discard_memos();
+            }
+        };
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         let is_forgotten = self.process(broker).expect("it runs").control.image().broker(broker).is_none();
         // One that never heard of its drain cannot tell it from a lost registration.
@@ -276,7 +280,7 @@ impl World {
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or
             // its supervisor starts it again.
-            self.kill(broker);
+            kill(self);
             return self.start(broker);
         }
         let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
@@ -288,7 +292,7 @@ impl World {
         }
         let process = self.process(broker).expect("it runs");
         _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
-        self.kill(broker);
+        kill(self);
     }
 }
 
