@@ -412,6 +412,10 @@ impl Store {
         let useless = log.apply(change);
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
+        // A new copy's first batch may begin before its start.
+        if !had_records && matches!(change, Change::Append { .. } | Change::Adopt(_)) && log.hides_records() {
+            self.note_deletion();
+        }
         self.keep_producer_budgets(id);
         self.room.has_deleted |= matches!(change, Change::RaiseStart(_) | Change::Remove);
         match change {

@@ -178,3 +178,15 @@ fn a_store_whose_journal_is_wiped_still_notices_the_loss_of_its_checkpoint() {
     let after = rig.after_power_cut(0);
     assert!(after.disk.files().iter().any(|(name, _)| name == "checkpoint-0.lost"));
 }
+
+#[test]
+fn a_new_copy_erases_the_deleted_records_of_its_first_batch() {
+    let (mut rig, mut builder) = (open(Rig::new(keep_all())), BatchBuilder::default());
+    (0..5_u64).for_each(|number| builder.push(0, None, Some(&[TAG, &number.to_be_bytes()].concat())));
+    rig.store.restart_at(P, 12, Default::default());
+    rig.store.append(rig.now, P, builder.finish(Codec::None, None).place(10, LeaderEpoch(0)));
+    rig.store.commit(P, 15);
+    rig.wait(DEADLINE_S);
+    assert_eq!(files_with_deleted(&mut rig), [""; 0]);
+    assert_eq!(served(&mut rig).len(), 3);
+}
