@@ -18,6 +18,9 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
+- [read-path](read-path.md): a fetch loads only what it will serve.
+- [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
+- [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.

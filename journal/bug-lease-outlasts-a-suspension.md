@@ -39,3 +39,4 @@ An independent check of the fix measured this with librdkafka, on a busy machine
 | The same with fetches of 64 KiB: MB a second | 85 | 0.7 |
 
 To ask the controller at once, and whenever a follower is far, would hide most of that wait. It was not tried, since every broker of a cluster that is well could then ask it hundreds of times a second.
+[The read barrier](read-barrier.md) has since replaced the lease, and does that.

@@ -29,12 +29,18 @@ pub enum Rule {
     OnlyCommittedRecordsAreServed,
     /// A replica that holds more than it knows to be committed tells no end.
     UncommittedRecordsHideTheEnd,
+    /// For an end, the echo needs one peer's answer beside it.
+    EchoNeedsAPeer,
+    /// For an end, a leader counts only followers whose logs it has found to be prefixes of its own.
+    LogsAreCompared,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Event {
     Deletion,
     Write,
+    /// And then the leader's machine is put back with its memory, and is read before anything else is decided or copied.
+    RevertedWrite,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +95,7 @@ pub struct State {
     replicas: [Replica; BROKERS],
     is_written: bool,
     is_told: bool,
+    is_reverted: bool,
     reader: Option<u8>,
     echo: Option<u8>,
 }
@@ -150,17 +157,29 @@ impl ReadBarrier {
             .is_some_and(|it| it == epoch || it < epoch && self.event == Event::Deletion)
     }
 
+    /// Whether this peer's answer counts for an end.
+    fn counts_for_an_end(&self, state: &State, me: usize, peer: usize) -> bool {
+        let [own, theirs] = [me, peer].map(|it| state.replicas[it]);
+        let is_prefix = own.synced_in.is_some() || theirs.synced_in.is_none();
+        theirs.answer.is_some()
+            && (is_prefix || !state.image(me).is_led_by(me) || !self.has(Rule::LogsAreCompared))
+    }
+
     /// The reader's replica, if it may answer.
-    fn past_the_barrier(&self, state: &State) -> Option<Replica> {
+    fn past_the_barrier(&self, state: &State, is_for_an_end: bool) -> Option<Replica> {
         let me = usize::from(state.reader?);
         let (image, own) = (state.image(me), state.replicas[me]);
         let is_echoed =
             state.echo.is_some_and(|it| it <= own.index || !self.has(Rule::ImageMustReachTheEcho));
         let may_serve = image.is_in_sync(me) || !self.has(Rule::OnlyInSyncReplicasServe);
-        (may_serve && (is_echoed || self.do_peers_agree(state, me))).then_some(own)
+        // Without a revert a peer may be down, and the echo is then enough.
+        let is_seconded = !(is_for_an_end && state.is_reverted && self.has(Rule::EchoNeedsAPeer))
+            || (0..BROKERS).any(|peer| image.is_in_sync(peer) && self.counts_for_an_end(state, me, peer));
+        (may_serve && (is_echoed && is_seconded || self.do_peers_agree(state, me, is_for_an_end)))
+            .then_some(own)
     }
 
-    fn do_peers_agree(&self, state: &State, me: usize) -> bool {
+    fn do_peers_agree(&self, state: &State, me: usize, is_for_an_end: bool) -> bool {
         let (image, own) = (state.image(me), state.replicas[me]);
         let leads = image.is_led_by(me);
         let of_leader = state.replicas[usize::from(image.leader)].answer;
@@ -179,14 +198,15 @@ impl ReadBarrier {
                 }
             })
         };
+        let agrees = |peer| agrees(peer) && (!is_for_an_end || self.counts_for_an_end(state, me, peer));
         let mut asked = (0..BROKERS).filter(is_asked);
         if self.has(Rule::AllMustAnswer) { asked.all(agrees) } else { asked.any(agrees) }
     }
 
     fn serves(&self, state: &State) -> bool {
-        self.past_the_barrier(state).is_some_and(|own| match self.event {
+        self.past_the_barrier(state, false).is_some_and(|own| match self.event {
             Event::Deletion => own.synced_in.is_none(),
-            Event::Write => {
+            _ => {
                 own.synced_in.is_some()
                     && (own.knows_committed || !self.has(Rule::OnlyCommittedRecordsAreServed))
             }
@@ -195,7 +215,9 @@ impl ReadBarrier {
 
     fn says_that_the_log_is_empty(&self, state: &State) -> bool {
         let is_sure = |own: Replica| own.synced_in.is_none() || !self.has(Rule::UncommittedRecordsHideTheEnd);
-        self.event == Event::Write && !self.serves(state) && self.past_the_barrier(state).is_some_and(is_sure)
+        self.event != Event::Deletion
+            && !self.serves(state)
+            && self.past_the_barrier(state, true).is_some_and(is_sure)
     }
 }
 
@@ -205,8 +227,12 @@ impl Model for ReadBarrier {
 
     fn init_states(&self) -> Vec<State> {
         // A floor is only for a deletion.
-        let first =
-            |out_of_sync| Image { epoch: 0, leader: 0, out_of_sync, has_floor: self.event == Event::Write };
+        let first = |out_of_sync| Image {
+            epoch: 0,
+            leader: 0,
+            out_of_sync,
+            has_floor: self.event != Event::Deletion,
+        };
         Vec::from(
             [None, Some(2)].map(|out_of_sync| State { log: vec![first(out_of_sync)], ..State::default() }),
         )
@@ -216,7 +242,7 @@ impl Model for ReadBarrier {
         steps.extend(state.decisions().filter(|_| state.log.len() <= self.entries).map(Step::Decide));
         let of_event: &[fn(usize) -> Step] = match self.event {
             Event::Deletion => &[Step::Delete],
-            Event::Write => &[Step::Write, Step::Copy, Step::LearnCommit],
+            _ => &[Step::Write, Step::Copy, Step::LearnCommit],
         };
         let common = [Step::Apply, Step::Propose, Step::TellClient, Step::Read, Step::Answer];
         steps.extend(of_event.iter().chain(&common).flat_map(|step| (0..BROKERS).map(step)));
@@ -227,6 +253,14 @@ impl Model for ReadBarrier {
         let mut state = before.clone();
         let (leads, epoch) = (|it| before.image(it).is_led_by(it), |it| before.image(it).epoch);
         match step {
+            Step::Read(me) if self.event == Event::RevertedWrite => {
+                let leads_now = leads(me) && before.log.last() == Some(&before.image(me));
+                state.reader =
+                    Some((leads_now && before.is_told && !before.is_reverted).then_some(me as u8)?);
+                let own = &mut state.replicas[me];
+                (own.synced_in, own.knows_committed, state.is_reverted) = (None, false, true);
+            }
+            Step::Decide(_) | Step::Copy(_) if before.is_reverted => return None,
             Step::Decide(image) => state.log.push(image),
             Step::Apply(me) => {
                 let own = &mut state.replicas[me];
@@ -259,10 +293,10 @@ impl Model for ReadBarrier {
                 let is_on_record = image.has_floor && self.event == Event::Deletion;
                 if is_on_record || counted.all(|it| self.has_heard(before, me, it)) {
                     state.is_told |= before.reader.is_none();
-                    state.replicas[me].knows_committed = self.event == Event::Write;
+                    state.replicas[me].knows_committed = self.event != Event::Deletion;
                 }
             }
-            Step::Read(me) if before.is_told || self.event == Event::Write => {
+            Step::Read(me) if before.is_told || self.event != Event::Deletion => {
                 state.reader.get_or_insert(me as u8);
             }
             Step::Answer(me) if usize::from(before.reader?) != me => {

@@ -7,8 +7,10 @@ use table::{holds, needs};
 
 const DELETION: ReadBarrier = ReadBarrier { event: Event::Deletion, entries: 3, without: None };
 const WRITE: ReadBarrier = ReadBarrier { event: Event::Write, entries: 2, without: None };
+const REVERTED: ReadBarrier = ReadBarrier { event: Event::RevertedWrite, ..WRITE };
 
 holds! {
+    a_leader_that_was_put_back_denies_nothing: REVERTED;
     no_deleted_record_is_served: DELETION;
     what_is_served_stays_and_what_was_acknowledged_is_not_denied: WRITE;
     #[ignore = "takes up to a few minutes"]
@@ -29,4 +31,6 @@ needs! {
     it_misses_writes_too: OnlyInSyncReplicasServe, WRITE;
     a_record_that_is_only_held_can_vanish: OnlyCommittedRecordsAreServed, WRITE;
     a_followers_high_watermark_is_no_end: UncommittedRecordsHideTheEnd, WRITE;
+    the_controller_knows_of_no_revert: EchoNeedsAPeer, REVERTED;
+    nor_does_a_follower_by_its_metadata: LogsAreCompared, REVERTED;
 }

@@ -1,0 +1,42 @@
+# A fetch loads only what it will serve
+
+## The problem
+
+Two faults of `cfeff3c` needed no failure. We repeated both on a busy machine.
+
+- **Starvation.** Of 16 consumers of one partition on a disk of 200 MB a second, eleven went 2 to 90 s without a record. A log admitted four cold reads and dropped the rest, and the oldest connections always asked first.
+- **Waste.** For 100 partitions with batches of 900 KB, the broker read 37 bytes for each that it gave Java, and 20 for librdkafka. A fetch began a load for every partition, a response took 2 MiB, and the buffer held 16.
+
+## The roofline
+
+A byte that comes from the page cache is copied twice and checksummed once. We estimate 0.5 CPU seconds a GB for that. Kafka's `sendfile` saves a copy and verifies nothing. We keep the check, since no damage may be served.
+From the device the kernel adds about as much again, which both systems pay.
+
+## What was built
+
+| Change | Its own gain |
+|---|---|
+| A load is as large as the fetch asks, and begins only if it is likely to fit. Cursors take their records in order, while the disk works for the next four. | From 37 and 20 bytes read for each served to 1.0. From 7.6 and 4.5 s of CPU to 0.7 and 0.6, for 720 MB. This run included the next three rows. |
+| A load begins where the last ended, and reads ahead by what is still wanted. | From 1.09 to 1.01 for one partition, where the first row changes nothing. |
+| Small batches are packed on the disk's thread, so the deciding thread handles 64 KiB at a time. | Not timed alone. |
+| Neighbours in a shared file are read together, the device is told of the rest, and the kernel reads nothing ahead there. | Not timed alone. |
+| Connections take turns at the disk, and the broker's own readers get every second turn. | The longest wait fell from 90 s to 0.1 s, for all 16. |
+| Responses follow the client's limits, and share 128 MiB. One of 2 MiB or more is written by a socket thread. | With zones 2 ms apart, 20 partitions are now read two to four times as fast as one. Under the cap of 2 MiB, two times was the most. |
+
+[Reading](../docs/reading.md#speed) has the figures beside Kafka.
+
+`Replicas::read` is the only way in. It gives batches or `Pending`, and `Offsets` has the start, the local start, the last stable offset and the high watermark. Today the middle two equal their neighbours.
+
+## Options that lost, on reasoning
+
+| Option | Why |
+|---|---|
+| A higher limit for each log, or a limit of six loads for each fetch | An independent check tried both. The first only moves the starvation to more consumers, and the second still read four times over. |
+| Reserve room in the response for each load, and take them as they come | A batch may be larger than what was reserved, so the first partition is no longer sure of room, and [a slow consumer](bug-slow-consumer-starves.md) could starve. |
+| Load the next fetch's records after each response | Wasted on every consumer that pauses for over 2 s. Between zones the barrier's round trip hides the load anyway. |
+
+## Wrong guesses
+
+- The first build took a batch for found before it was verified. A damaged header that claimed a later offset then ended every load empty. `any_flipped_byte_costs_only_its_own_batch` caught it.
+- We took four loads in flight for little. Where three brokers share one device, that is 12 MB ahead of a sync, or 17 ms at 700 MB a second. That fits what live writers saw.
+- A look-up by time over 1,000 partitions had been reported as three times slower than Kafka's. We found 13 ms against 11 before any change. It now loads for eight partitions at once.
