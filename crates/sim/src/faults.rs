@@ -205,6 +205,7 @@ impl Sim {
         let term = self.world().process(broker).expect("the broker runs").control.status().term;
         info!("* b{broker} is given --take-over {term}");
         self.world().machine_mut(broker).take_over = Some(term);
+        self.world().checks.has_taken_over = true;
         self.crash(broker);
         self.start(broker);
     }

@@ -91,7 +91,7 @@ impl Default for Settings {
             consumer_session: None,
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
-            longest_gathering: Duration::from_millis(1),
+            longest_gathering: Duration::from_micros(1500),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
             fetch_from_followers: true,
@@ -289,7 +289,7 @@ impl Settings {
             name: "auto.gone.after.ms",
             kind: Long,
             default: "-1",
-            doc: "How long restarted brokers wait for an absent one before they go on as after `shoal gone`, or -1 for ever. What only that one still holds is then lost.",
+            doc: "How long restarted brokers wait for an absent one before they go on as after `shoal gone`, or -1 for ever. What only that one still holds is then lost. While it is set, a write takes two syncs in place of one.",
             set: |settings, value| {
                 limit(value).map(|wait| settings.gone_after = wait.map(Duration::from_millis))
             },
@@ -391,7 +391,7 @@ impl Settings {
         ConfigKey {
             name: "gather.max.us",
             kind: Long,
-            default: "1000",
+            default: "1500",
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))

@@ -3,6 +3,8 @@
 //!
 //! [`replicas`](crate::replicas) has late metadata, late messages and unsynced writes. Here every step is synced at once,
 //! and only a reverted machine is behind the metadata. Nobody notices a revert but by comparing logs.
+//!
+//! A write counts as acknowledged here once every member knows that it is committed. `replicas` has the moments before.
 
 mod session;
 mod state;
