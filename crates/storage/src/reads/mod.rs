@@ -14,17 +14,12 @@ use self::buffer::Buffer;
 pub(crate) use self::load::{Chunk, Load};
 use self::queue::Queue;
 pub use self::queue::Reader;
-use crate::journal::Ticket;
 use crate::limits::Limits;
 use crate::segment::{FileId, Flaw, ScanError, Segment};
 
 const MOST_IN_FLIGHT: Threshold<usize> = threshold!("storage: cold reads in flight", 4, 1);
 /// The buffer has room for so many of the largest loads.
 const LOADS_IN_THE_BUFFER: usize = 16;
-/// Whatever waits at the device, a sync waits behind. So for this long after a write, loads follow each other...
-const AFTER_A_WRITE: Duration = Duration::from_millis(100);
-/// ...unless one takes this long, as on a disk that is far away, or at a bad block.
-const SLOW_LOAD: Duration = Duration::from_millis(8);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Batches of one segment that end after `from`, or only the first of them as late as `time`.
@@ -73,10 +68,6 @@ pub(crate) struct Reads {
     pub issued: u64,
     pub buffer: Buffer,
     retry_at: Option<Moment>,
-    /// The journal's last ticket, and until when loads make way for it.
-    writing: (Ticket, Moment),
-    /// Until then no load joins those in flight.
-    alone_until: Option<Moment>,
 }
 
 impl Reads {
@@ -107,22 +98,17 @@ impl Reads {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.buffer.deadline(), self.retry_at, self.alone_until.filter(|_| self.queue.len() > 0)])
+        earliest([self.buffer.deadline(), self.retry_at])
     }
 
-    pub fn poll(&mut self, now: Moment, limits: &Limits, written: Ticket) -> Option<Box<Load>> {
+    pub fn poll(&mut self, now: Moment, limits: &Limits) -> Option<Box<Load>> {
         self.buffer.expire(now);
         self.retry_at.take_if(|at| *at <= now);
-        self.alone_until.take_if(|until| *until <= now || self.in_flight == 0);
-        if self.writing.0 != written {
-            self.writing = (written, now + AFTER_A_WRITE);
-        }
-        if self.in_flight == MOST_IN_FLIGHT.get() || self.retry_at.or(self.alone_until).is_some() {
+        if self.in_flight == MOST_IN_FLIGHT.get() || self.retry_at.is_some() {
             return None;
         }
         let mut want = self.queue.pop()?;
         want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER);
-        self.alone_until = (now < self.writing.1).then_some(now + SLOW_LOAD);
         self.issued += 1;
         self.in_flight += 1;
         self.loading.push((self.issued, want));

@@ -333,7 +333,7 @@ impl Store {
         self.scrub(now);
         self.go_on_verifying();
         self.test_damage_again(now.at);
-        while let Some(load) = self.reads.poll(now.at, &self.limits, self.journal.written()) {
+        while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(self.begin(now, Work::Read(load)));
         }
         while let Some(load) = self.next_range_to_load() {
