@@ -300,30 +300,6 @@ impl File for FolderFile {
         self.file.read_exact_at(into, position)
     }
 
-    /// Zeroing the memory first took a tenth of a replay's CPU.
-    #[cfg(target_os = "linux")]
-    fn read_onto(&self, mut position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
-        onto.reserve_exact(len);
-        let end = onto.len() + len;
-        while let left @ 1.. = end - onto.len() {
-            let room = onto.spare_capacity_mut()[..left].as_mut_ptr();
-            // SAFETY: the descriptor is open, and the call writes at most `left` bytes, for which there is room.
-            match unsafe { libc::pread64(self.file.as_raw_fd(), room.cast(), left, position as i64) } {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                ..0 => match io::Error::last_os_error() {
-                    error if error.kind() == io::ErrorKind::Interrupted => {}
-                    error => return Err(error),
-                },
-                read => {
-                    // SAFETY: the kernel has written so many more.
-                    unsafe { onto.set_len(onto.len() + read as usize) };
-                    position += read as u64;
-                }
-            }
-        }
-        Ok(())
-    }
-
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         let outcome = self.file.write_all_at(bytes, position);
         self.is_unsynced.store(true, Ordering::SeqCst);

@@ -51,12 +51,6 @@ pub trait File: Send + Sync {
     fn birth(&self) -> Option<u64>;
     /// Fills all of `into`, or fails.
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()>;
-    /// The same, onto the end of `onto`, whose contents are of no use after a failure.
-    fn read_onto(&self, position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
-        let held = onto.len();
-        onto.resize(held + len, 0);
-        self.read_at(position, &mut onto[held..])
-    }
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use shoal_base::{Batch, BatchHeader, Offset, Threshold, crc32c, threshold};
 use shoal_disk::{BLOCK, Disk, File};
 
@@ -419,10 +419,10 @@ impl<'a> Scan<'a> {
     }
 
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
-        let (held, mut bytes) = (self.ahead.len(), Vec::with_capacity(len));
-        bytes.extend_from_slice(&self.ahead);
-        self.file.read_onto(self.position + held as u64, len - held, &mut bytes)?;
-        self.ahead = bytes.into();
+        let (held, mut bytes) = (self.ahead.len(), BytesMut::zeroed(len));
+        bytes[..held].copy_from_slice(&self.ahead);
+        self.file.read_at(self.position + held as u64, &mut bytes[held..])?;
+        self.ahead = bytes.freeze();
         Ok(())
     }
 }
