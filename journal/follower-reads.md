@@ -28,6 +28,19 @@ That is one run on a quiet 32-core machine, in which the run without a rack came
 The first test with kcat failed. Its librdkafka 2.0.2 keeps its preferred replica for as long as the leader is the same, even if that replica has left the metadata, and got nothing for the two minutes that the test waited.
 A dead broker can tell it nothing, and the others could only lie about the leader, or move it. So the documents warn of it. The test of a dead follower uses librdkafka 2.16, and kcat's has the follower return.
 
+## When the follower fails
+
+Seconds that a record waited at most, in two runs of the row `rack-fails`. The consumers read nothing at any other broker.
+
+| The follower | Java | librdkafka 2.16 |
+|---|--:|--:|
+| stops | 0.1, 0.1 | 0.1, 0.1 |
+| is killed | 0.04, 0.05 | 0.5, 0.5 |
+| is cut off from the brokers | 3.3, 3.3 | 3.3, 3.3 |
+| loses power | 3.0, 3.0 | 4.0, **61** |
+
+The 61 s fit librdkafka's own time-out. We had expected Java to wait out its 30 s, and did not trace why it does not.
+
 ## The tests
 
 Half of the seeds' consumers name a rack, and now and then go to any broker at all. 300 seeds had 19,744 fetches that a follower served. `scripts/follower_reads.rs` has a story for each rule, and the audit asks every follower for the newest acknowledged record.

@@ -94,7 +94,8 @@ def tail(call: Json) -> Json:
             age_ms = (time.monotonic_ns() - int.from_bytes(record.value()[:8], "big")) / 1e6
             records.append((record.partition(), record.offset(), crc32(record.value()), age_ms))
     consumer.close()
-    brokers = json.loads(reports[-1])["brokers"].values()
+    # The last report lacks a broker that has gone.
+    brokers = [it for report in reports for it in json.loads(report)["brokers"].values() if it["rxbytes"]]
     return {"records": records, "bytes": {it["nodeid"]: it["rxbytes"] for it in brokers}}
 
 
