@@ -90,6 +90,8 @@ fn an_offset_is_neither_acknowledged_nor_shown_until_it_is_replicated() {
 fn a_deposed_coordinator_that_has_not_heard_of_it_serves_no_old_offset() {
     let mut cluster = cluster(1);
     cluster.ask(0, 9, &commit(&[(0, 5)]));
+    // A follower that has yet to hear of the commit would tell its leader of the election.
+    cluster.wait(100);
     // Broker 1 takes over without broker 0, and neither's metadata tells broker 0.
     let (id, before) = (home(&cluster), cluster.image.partition(home(&cluster)).unwrap().clone());
     let replicas = Partition::new([BrokerId(1), BrokerId(2)]);
