@@ -57,3 +57,28 @@ ext4 waiting for its own journal, to note the file's time. A data thread that ca
 
 **Optimising the whole program as one unit** (`lto = "fat"`, `codegen-units = 1`) took the own code from 11.9 and 12.5 µs to 10.5 and 10.3. It is the largest single gain here, but the build then runs for minutes on one core, and
 every test of a release build would wait for it.
+
+## The distance from the ideal
+
+The profile at 140,000 writes a second on one core, with [one round](one-round.md), on the busy machine. The ideal broker's is the independent check's, at 60,000 and in memory, so its sockets are left out.
+
+| µs a message | Before, at 130,000 | Now | Ideal |
+|---|--:|--:|--:|
+| Kernel: sockets, which take what is left | 6.3 | 6.7 | |
+| The journal's and the background's threads | 2.5 | 2.0 | 0.5 |
+| **The data thread's own code** | **13.9** | **10.6** | **2.7** |
+| Replication, with all encoding | 2.6 | 2.1 | |
+| Produce and connections | 1.7 | 1.3 | |
+| Storage | 1.7 | 1.3 | |
+| Producer state | 1.4 | 1.0 | |
+| Scheduler | 1.0 | 0.9 | |
+| Allocator and `Bytes` | 1.7 | 0.7 | |
+| Copies | 1.0 | 0.6 | |
+| MAC and CRC | 0.9 | 0.8 | |
+| Collections, the loop and fetches | 1.9 | 2.0 | |
+
+The first column was built without link-time optimisation, which flatters the gain by about 1 µs. **We had reckoned on saving two fifths, and saved a fifth.** Nearly half of the own code's samples lie at a few hundred single
+instructions that wait for memory, and taking one wait away often only showed the next. [The rates](../docs/capacity.md) miss their goals, which were 4, 6 and 15 times cfeff3c's on one, two and eight cores.
+
+What is left to try, largest first: the build as one unit; several deciding threads, since one tops out near 130,000 writes a second as leader; socket threads that own their connections, which would take two visits
+and four moves of each connection off that thread; and for full batches AES-GCM in place of BLAKE3, which is 14% of their profile, and reading a link straight into its frame.
