@@ -78,6 +78,11 @@ impl Workers {
 
 impl Shared {
     fn work(&self) {
+        let slice = { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_SLICE").map_or(0, |it| it.parse().unwrap())); *V };
+        if slice > 0 && self.name == "journal" {
+            let attr: [u64; 6] = [48, 0, 0, slice * 1000, 0, 0];
+            unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attr.as_ptr(), 0) };
+        }
         while let Some(work) = self.next() {
             work();
         }

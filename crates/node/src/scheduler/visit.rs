@@ -55,7 +55,7 @@ const OTHERS_TO_STRANGERS: u64 = 4;
 impl<S: Socket> Scheduler<S> {
     /// For how long the driver may write replies in one turn. The rest wait for the next.
     pub fn time_for_replies(&self) -> Duration {
-        TURN.get()
+        (TURN.get() * ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_TURN").map_or(1000, |it| it.parse().unwrap())); *V }) as u32 / 1000)
     }
 
     /// The next turn's visits get that much less.
@@ -64,7 +64,7 @@ impl<S: Socket> Scheduler<S> {
     }
 
     pub(super) fn time_for_visits(&mut self) -> Duration {
-        TURN.get().saturating_sub(mem::take(&mut self.replying)).max(TURN.get() / LEAST_FOR_VISITS)
+        (TURN.get() * ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_TURN").map_or(1000, |it| it.parse().unwrap())); *V }) as u32 / 1000).saturating_sub(mem::take(&mut self.replying)).max((TURN.get() * ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_TURN").map_or(1000, |it| it.parse().unwrap())); *V }) as u32 / 1000) / LEAST_FOR_VISITS)
     }
 
     /// Visits connections until nobody waits, or the turn's time is spent. It may be called again in the same turn.

@@ -108,7 +108,7 @@ impl DataLoop {
     }
 
     pub fn run(mut self) -> Result<(), Error> {
-        crate::recycling::begin_on_this_thread();
+        if ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_REC").map_or(1, |it| it.parse().unwrap())); *V }) == 1 {crate::recycling::begin_on_this_thread();}
         let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut deadline = Some(Moment::START);
         loop {
