@@ -185,7 +185,10 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition.leader.is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition)) {
+            if partition
+                .leader
+                .is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition))
+            {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -217,7 +220,8 @@ impl World {
 
     /// A useless leader whose only follower has restarted keeps its place while it runs. The 15 s begin when it ends.
     fn must_stay(&self, leader: BrokerId, partition: &Partition) -> bool {
-        let followers = Vec::from_iter(partition.replicas.iter().filter(|it| it.broker != leader && it.is_in_sync()));
+        let followers =
+            Vec::from_iter(partition.replicas.iter().filter(|it| it.broker != leader && it.is_in_sync()));
         matches!(followers[..], [only] if only.standing == Standing::Suspect)
             && self.is_registered(leader)
             && self.is_useless(leader)
