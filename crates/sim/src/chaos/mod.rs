@@ -12,6 +12,7 @@ mod copied_folders;
 mod crowding;
 mod disaster;
 mod drained;
+mod forced_alone;
 mod holes;
 mod late_mount;
 mod load;
@@ -161,6 +162,8 @@ async fn storm(sim: Sim) {
         drained::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.5)) {
         second_lives::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.4)) {
+        forced_alone::strike(&sim).await;
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
 use shoal_metadata::{Partition, Standing};
 
 use super::liveness::NEW_LEADER_WITHIN;
@@ -22,14 +22,15 @@ const IDLE_AFTER: Duration = secs(2);
 pub struct Cuts {
     /// Since when each follower has been in sync on record, and cut from the leader of that epoch.
     cut_off: BTreeMap<(PartitionId, LeaderEpoch, BrokerId), Duration>,
-    waited_at: BTreeMap<PartitionId, Duration>,
+    /// When writes were last seen waiting, and where they ended. They are forgotten once all of them have committed.
+    waiting: BTreeMap<PartitionId, (Duration, Offset)>,
 }
 
 impl World {
     /// A link that hangs at the large packets of other partitions does no harm to an idle one.
     pub(super) fn is_cut_off(&self, id: PartitionId, leader: BrokerId, follower: BrokerId) -> bool {
         let is_written =
-            self.checks.liveness.cuts.waited_at.get(&id).is_some_and(|&at| self.now - at < IDLE_AFTER);
+            self.checks.liveness.cuts.waiting.get(&id).is_some_and(|&(at, _)| self.now - at < IDLE_AFTER);
         !self.network.connects(leader, follower)
             || is_written && self.network.hangs(self.now, leader, follower)
     }
@@ -40,8 +41,13 @@ impl World {
         for (id, partition) in image.partitions() {
             let Some(leader) = partition.leader else { continue };
             let log = self.process(leader).and_then(|process| process.data.replicas().log(id));
-            if log.is_some_and(|log| log.committed() < log.end()) {
-                self.checks.liveness.cuts.waited_at.insert(id, self.now);
+            if let Some((committed, end)) = log.map(|log| (log.committed(), log.end())) {
+                let waiting = &mut self.checks.liveness.cuts.waiting;
+                if waiting.get(&id).is_some_and(|&(_, until)| committed >= until) {
+                    waiting.remove(&id);
+                } else if committed < end {
+                    waiting.insert(id, (self.now, end));
+                }
             }
             for follower in partition.in_sync() {
                 if !self.is_cut_off(id, leader, follower) {

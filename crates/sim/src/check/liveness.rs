@@ -248,7 +248,7 @@ impl World {
         self.is_steady(broker) && kept_out_at.is_none_or(|at| self.now - at > NEW_LEADER_WITHIN)
     }
 
-    pub(super) fn is_registered(&self, broker: BrokerId) -> bool {
+    pub(crate) fn is_registered(&self, broker: BrokerId) -> bool {
         self.process(broker)
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }

@@ -293,6 +293,10 @@ impl World {
         let process = self.process(broker).expect("it runs");
         _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         kill(self);
+        // Its supervisor starts the binary that has been installed since.
+        if is_outdated && self.machine(broker).versions.newest >= self.checks.order.newest.version {
+            self.start(broker);
+        }
     }
 }
 

@@ -29,7 +29,7 @@ impl Blow {
             false => self.dice.pick_any(sim.partitions()).map_or("none".into(), |it| it.topic),
         };
         let dice = &mut self.dice;
-        let (connections, pipelined) = match dice.chance(0.05) {
+        let (connections, pipelined) = match dice.chance(0.1) {
             true => (dice.scale(500, 4000) as usize, dice.scale(1, 4) as usize),
             false => (dice.scale(1, 200) as usize, dice.scale(1, 20) as usize),
         };
