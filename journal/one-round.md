@@ -40,7 +40,7 @@ no log that lacks it can outrank them, and somebody wins once all have reported.
 | both members put back, beside a copy that is out of sync / that is dropped at any moment* | 0.41 / 10.0 million |
 | two elections and a rollback* / a crash*; three elections*; a broker that is gone* | 6.2 / 5.0; 9.0; 0.6 million |
 
-\* Only with `--ignored`. It catches 14 planted mistakes, and `waivers.rs` four more in a model of 51,581 states. It has no fourth replica, take-over or compaction.
+\* Only with `--ignored`. It catches 15 planted mistakes, and `waivers.rs` four more in a model of 51,581 states. It has no fourth replica, take-over or compaction.
 
 Three rules are kept although these bounds do not show them to be needed. A leader syncs its stamp before it asks for a pin. A suspect forgets its pair when it reports. Nobody wins whose log ends before the pin.
 The search for the first and the last ran out of time. A fourth, that a pin voids older pairs, proved needless once every leader commits the pin, and was dropped.
@@ -52,6 +52,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
   follower answers, as with two copies whose leader crashes amid a write.
 - That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that. Six of another 2,000 made it again in a later epoch, so the lineage now notes where an added partition began.
 - That a follower which is cut in the epoch of its own stamp has met a reverted leader. One that is out of sync is also cut where its leader has compacted its last writes, and four seeds of 300 raised a false alarm. The leader now says which it is.
+- That such a follower may keep its pair when it takes over. Nobody has spared the other log, as the model showed, so making way for it voids all pairs.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
 ## What is given up

@@ -20,6 +20,10 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
             after.replicas.iter_mut().filter(|it| it.broker != leader.id && proposal.names(it.broker))
         {
             mark!("controller: a leader makes way for a follower that holds more");
+            if replica.standing != Standing::Trusted {
+                // No leader has spared the log on which its pair rests.
+                draft.edit_lineage(proposal.partition, |it| it.pairs_from = Some(before.epoch.next()));
+            }
             (replica.standing, after.leader) = (Standing::Trusted, Some(replica.broker));
         }
     } else if is_sound {

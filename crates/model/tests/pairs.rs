@@ -72,6 +72,7 @@ needs! {
     a_member_would_lack_what_is_served: PinDropsTheRest, FAILOVER;
     an_overhang_that_was_cut_would_pass_for_the_second_copy: RenewalVoidsPairs, RENEWAL;
     a_removed_log_would_pass_for_the_second_copy: RemovalVoidsPairs, MOVE;
+    a_pair_that_nobody_has_spared_would_be_pinned: MakingWayVoidsPairs, RENEWAL;
     a_damaged_log_would_pass_for_the_second_copy: DamageVoidsPairs, DAMAGE;
     old_members_would_outvote_a_copy_that_is_out_of_sync: OutsidersMayWin, ALL_FORGET;
     a_leader_in_between_would_outrank_the_pair: PinVoidsOutsiders, TWO_FAILOVERS;

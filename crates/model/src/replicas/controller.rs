@@ -15,6 +15,7 @@ pub enum Step {
     BeginLeaderlessEpoch,
     ElectTrusted(usize),
     ElectByReports(usize),
+    MakeWay(usize),
     Renew {
         cuts_overhang: bool,
     },
@@ -30,7 +31,7 @@ impl Replicas {
         let may_change_set = state.used.set_changes < self.set_changes;
         match state.proposal {
             Some((_, Purpose::Pin(pair))) => offer(Step::Pin(pair)),
-            Some((_, Purpose::MakeWay(broker))) if may_elect => offer(Step::ElectTrusted(broker.into())),
+            Some((_, Purpose::MakeWay(broker))) if may_elect => offer(Step::MakeWay(broker.into())),
             Some((set, Purpose::Vouch)) if may_change_set => offer(Step::Accept(set)),
             _ => {}
         }
@@ -150,6 +151,12 @@ impl Replicas {
                 new.begin_epoch(old.leader);
                 new.cuts_overhang = cuts_overhang;
                 self.void_pairs(&mut new, Rule::RenewalVoidsPairs);
+                state.used.elections += 1;
+            }
+            Step::MakeWay(broker) => {
+                new.standings[broker] = Standing::Trusted;
+                new.begin_epoch(Some(broker as u8));
+                self.void_pairs(&mut new, Rule::MakingWayVoidsPairs);
                 state.used.elections += 1;
             }
             Step::Force(broker) => {

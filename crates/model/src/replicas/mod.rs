@@ -103,6 +103,8 @@ pub enum Rule {
     RenewalVoidsPairs,
     /// ...by the removal of a replica...
     RemovalVoidsPairs,
+    /// ...by making way for a follower that was not trusted...
+    MakingWayVoidsPairs,
     /// ...and by damage.
     DamageVoidsPairs,
     /// A replica that is not trusted forgets its pair before it reports.
