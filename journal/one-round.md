@@ -34,10 +34,10 @@ no log that lacks it can outrank them, and somebody wins once all have reported.
 
 | Three replicas, with | States |
 |---|--:|
-| one election, one change of the set, and two writes / a crash / a rollback / damage / a move | 0.25 / 0.61 / 0.91 / 1.01 / 0.12 million |
+| one election, one change of the set, and two writes / a crash / a rollback / damage / a move | 0.25 / 0.61 / 0.92 / 1.01 / 0.12 million |
 | two elections, with a change of the set / renewals / overrides | 2.9 / 0.33 / 0.35 million |
 | a reverted follower, and two writes / two crashes | 1.5 / 1.9 million |
-| both members put back, beside a copy that is out of sync / that is dropped at any moment* | 0.41 / 10.0 million |
+| both members put back, beside a copy that is out of sync / that is dropped at any moment* | 0.42 / 10.0 million |
 | two elections and a rollback* / a crash*; three elections*; a broker that is gone* | 6.2 / 5.0; 9.0; 0.6 million |
 
 \* Only with `--ignored`. It catches 15 planted mistakes, and `waivers.rs` four more in a model of 51,581 states. It has no fourth replica, take-over or compaction.
