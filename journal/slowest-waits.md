@@ -5,6 +5,24 @@
 It stalled for half a minute when thousands of producers lost their first connection together, since each thread then linked the same lambda. It now hangs up on a spare producer first.
 It also has the JVM compile no path away, which was [the second spike](the-second-spike.md). `result.json` has each leader's longest wait for every tenth of a second, from which the causes below were read.
 
+| `herd`, one run each on a busy machine | p99 | A median second's p99 | Longest |
+|---|--:|--:|--:|
+| With the spare producer | 72 ms | 18 ms | 1,551 ms |
+| And a collector without pauses, and no producer closing inside the window | 13 ms | 7 ms | 336 ms |
+
+What is left is 0.3 s at each stop, in which every producer learns its new leaders.
+
+These are single runs on a quiet 32-core machine, before any change to the brokers. No write failed.
+
+| p99, longest | cfeff3c | `a4584148` |
+|---|--:|--:|
+| `rack-loss-stock` | 48, 573 ms | 50, 448 ms |
+| `machine-loss` | 186, 4,444 ms | 118, 4,506 ms |
+| `blackout` | 3.8, 5.1 s | 3.5, 4.5 s |
+
+The load's cores were 83 to 90% busy and the brokers' 29 to 38%. A calm second's p99 was 20 ms, and 40 ms every four or five seconds, as the load's collector would cause. So in `rack-loss-stock` the load alone
+rules out a p99 of 0.4 times cfeff3c's. We did not measure what compiling no path away costs it.
+
 ## A stalled follower
 
 Writes waited 530 ms, of which 500 were one constant. **That constant cannot simply be lowered.** The seeds of ordinary weather pause every machine for up to 400 ms and allow no reaction,
@@ -15,15 +33,17 @@ and a stall looks like such a hiccup until it has outlasted one. Only the past c
 | Wait 500 ms | 532 ms | none |
 | Always wait 80 ms | | nearly all, by reasoning |
 | Wait 80 ms if no pause of 80 ms has passed in the last 20 s (`40ca3f1a`) | 90 to 92 ms | 20 of 100 |
-| **Wait 80 ms if no pause of 40 ms has passed in the last 30 s** | the same | 0.5%, by a model of the hiccups |
+| **Wait 80 ms if no pause of 40 ms has passed in the last 30 s** | 89 to 94 ms | 2 of 150 |
 
-We had taken the hiccups' lengths for evenly spread, and expected the third design to react in one run of 300. They are spread by their logarithm, so most are short. The same model gives 25% for it,
-3.7% for 80 ms and 30 s, and 6.8% for 40 ms and 20 s.
+We had taken the hiccups' lengths for evenly spread, and expected the third design to react in one run of 300. They are spread by their logarithm, so most are short. A model of that gives 25% for it,
+3.7% for 80 ms and 30 s, 6.8% for 40 ms and 20 s, and 0.5% as built. So a fresh seed with `--calm` can now fail. The 24 of the suite do not.
 
 The price is that a cluster waits 500 ms in its first 30 s, and on noisy machines. That is also what keeps it from flapping on a busy one. `slow.broker.calm.ms=0` takes the other side of the trade.
 A lag for a mere pause ends 0.5 s after it, and draws only on the first third of the budget.
 
-The broker now looks at the moment that an answer is 80 ms late, and a leader proposes as soon as it sees the record. Each had waited for a timer of 25 ms. By themselves these gain 6 to 20 ms.
+The broker now looks at the moment that an answer is 80 ms late, and a leader proposes as soon as it sees the record. Each had waited for a timer of 25 ms. With 500 ms, that took three simulated stalls from 532, 534 and 557 ms to 526, 516 and 536.
+
+Nine real brokers ran `follower-stalls` at a tenth of its load, on a busy machine. The three stalls held writes for 113, 100 and 103 ms. One stall of cfeff3c held them for 637 ms.
 
 ## A link that is too narrow
 
@@ -46,9 +66,22 @@ A burst that fills one broker's link for over 1.25 s now moves its leaders, wher
 With pauses of 10 ms in every 50, nothing was ever wrong. But freezing a file system takes 50 ms by itself, so the yardstick's "10 ms" holds a write for 63 ms in the median. That is over the tolerated 40 ms,
 ten times a second, and cost the broker its leaders after 8 s. Its typical write was within the tolerated wait all along. An answer under twice that wait now counts as harm only if the typical one is late too.
 
+That keeps the leaders of a simulated disk with pauses of 55 ms. On an overloaded machine the freezes took over 80 ms, and the broker was still demoted. `pausing-disk` therefore delays the system calls instead.
+In 40 s of it at a fifth of the load, no leader moved and no copy was short.
+
 Our first script seemed to show the fault at a true 10 ms. The simulator looks at a hung disk every 50 ms, which was just the pauses' period.
 
 ## A rack's loss
 
 Every write waits about 250 ms for the fence. Those to a dead leader waited 450 to 570 ms, for the tickles' head start of 100 ms and then the client's own back-off. The head start is now 10 ms,
 and 2 µs for each partition, which is 90 ms at 40,000. It protects franz-go from asking a broker that has not applied the fence, so that race is likelier on small, busy clusters.
+
+| Longest wait at 0.15 of the load, in turn on a busy machine | |
+|---|--:|
+| cfeff3c | 861, 567, 721 ms |
+| With the shorter head start, among other changes | 564, 568, 565 ms |
+
+We had expected 370 ms. The Java client's log shows its connections reset in one wave. The other 300 ms fit two of its back-offs, of 100 and 200 ms, if it counts a connection that is lost while metadata is due as a
+failed update. We did not confirm that. Tickling one address after another might avoid it for three dead brokers, but not for a hundred, and was not built.
+
+In `machine-loss` the fence comes after 3.05 s, and the last write 1.4 s later. We put that down to the client's time-outs too, without a trace.
