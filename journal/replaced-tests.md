@@ -808,6 +808,7 @@ An independent check read the differences of the test folders, the cases, the st
 | `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | As strict: the premise is narrower, and the limits stay. (An independent check, by reading.) |
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
+| `a_deposed_coordinator_that_has_not_heard_of_it_serves_no_old_offset` | With a lazy high watermark its follower told the old leader of the election, so its premise failed. It now lets 100 ms pass before the election. | Not yet checked. |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
 | `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | Not yet checked. |
 | `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | Not yet checked. |
@@ -871,6 +872,8 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | Not yet checked. |
 | `a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late` | The same two ways. **With one round and no pause it is weaker:** after two overrides, the record leaves the log. | Not yet checked. |
 | `a_record_that_was_given_up_replaces_no_value_in_any_copy`, and its twin | They compare two copies, of which one may have put off its last pass. Quicker writes made other segments, and showed that. Both must now compact to the end. | Not yet checked. |
+| The case `absentee-returns-with-more` | It takes the alarm and the file of either kind. | Not yet checked. |
+| The simulator's exit with an error | A job that ended as the process died wrote its discarded memo again (seed 1321 of `e87c2677`). A real one has lost its name by then. | Not yet checked. |
 | Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | Not yet checked. |
 | `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | Not yet checked. |
 | `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | Not yet checked. |
