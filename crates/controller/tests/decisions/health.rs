@@ -150,7 +150,7 @@ fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
 #[test]
 fn pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget() {
     let mut world = nine();
-    world.run(20);
+    world.run(world.image.settings().calm_for.as_secs());
     let early_lags = (0..100).take_while(|turn| {
         world.find(turn % 9, Lateness::Paused, 0);
         let lagged = world.health(turn % 9).duty != Duty::Serving;
