@@ -85,3 +85,17 @@ We had expected 370 ms. The Java client's log shows its connections reset in one
 failed update. We did not confirm that. Tickling one address after another might avoid it for three dead brokers, but not for a hundred, and was not built.
 
 In `machine-loss` the fence comes after 3.05 s, and the last write 1.4 s later. We put that down to the client's time-outs too, without a trace.
+
+## At full load
+
+One run each on a quiet 32-core machine, at `9164810d`, which also acknowledges in [one round](one-round.md). Only `rack-loss-stock` took turns with cfeff3c. No write failed, and a calm second's p99 was about 15 ms.
+
+| | p99 | Longest | cfeff3c | Goal | |
+|---|--:|--:|--:|---|---|
+| `rack-loss-stock` | 30 ms | 545 ms | 38, 639 ms | 0.4 and 0.7 times | **missed:** 0.80 and 0.85 |
+| `machine-loss` | 28 ms | 4,473 ms | 186, 4,444 ms, from the first series | p99 0.4 times | 0.15 |
+| `rolling` | 31 ms | 627 ms | | p99 within twice the calm one | about twice; no calm minute was run beside it |
+
+In `machine-loss`, partitions that were led elsewhere waited at most 103 ms, against 567 ms.
+
+**Three of the nine stops in `rolling` held some writes for 280 to 630 ms, and we do not know why.** They were those of brokers 5, 6 and 7, which have no vote. The first stop's second had a p99 of 139 ms.

@@ -151,12 +151,13 @@ fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
 fn pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget() {
     let mut world = nine();
     world.run(world.image.settings().calm_for.as_secs());
-    let early_lags = (0..100).take_while(|turn| {
-        world.find(turn % 9, Lateness::Paused, 0);
-        let lagged = world.health(turn % 9).duty != Duty::Serving;
-        world.find(turn % 9, Lateness::Overdue, 0);
-        assert_eq!(world.health(turn % 9).duty, Duty::Lagging(LAG));
-        world.await_probation(turn % 9);
+    // Broker 0 is the controller, whose own pause draws no reaction.
+    let early_lags = (1..9).cycle().take(100).take_while(|&broker| {
+        world.find(broker, Lateness::Paused, 0);
+        let lagged = world.health(broker).duty != Duty::Serving;
+        world.find(broker, Lateness::Overdue, 0);
+        assert_eq!(world.health(broker).duty, Duty::Lagging(LAG));
+        world.await_probation(broker);
         lagged
     });
     assert_eq!(early_lags.count(), 9);
