@@ -14,6 +14,7 @@ def force(cluster, while_it_asks):
     """Runs it on a terminal, as a person does. Gives the exit code and all that it said."""
     ours, its = pty.openpty()
     command = subprocess.Popen([cluster.shoal, "force-leader", "--bootstrap", f"{host(1)}:9092"], stdin=its, stdout=its, stderr=its)
+    os.close(its)
     said = ""
     while "lose writes" not in said:
         said += os.read(ours, 9999).decode()
@@ -35,8 +36,8 @@ def force_acts_on_old_risk(cluster):
     assert put(cluster, "t", batch(b"k", b"v", 100))
     cluster.stop(stale), time.sleep(2)
     assert put(cluster, "t", batch(b"k", b"v", 100))
-    cluster.end(sound, gone), time.sleep(3), cluster.start(sound), cluster.start(stale), time.sleep(8)
-    _, said = force(cluster, lambda: FAULT and (cluster.end(sound), time.sleep(4)))
+    cluster.end(sound, gone), cluster.reboot(sound, gone), time.sleep(3), cluster.start(sound), cluster.start(stale), time.sleep(8)
+    _, said = force(cluster, lambda: FAULT and (cluster.end(sound), cluster.reboot(sound), time.sleep(4)))
     FAULT and cluster.start(sound)
     cluster.start(gone), time.sleep(10)
     return (missing := lost(cluster, "t", 200)) and f"the operator agreed to lose '{re.search('may lose (.*)', said)[1]}', and {missing}"
@@ -48,6 +49,6 @@ def force_stops_halfway(cluster):
     first, second, third = seven(cluster)
     place(cluster, "a", [first, third]), place(cluster, "b", [first, second]), look_through(cluster, 1)
     assert put(cluster, "a", batch(b"k", b"v")) and put(cluster, "b", batch(b"k", b"v"))
-    cluster.end(first, second, third), time.sleep(3), cluster.start(first), time.sleep(5)
+    cluster.end(first, second, third), cluster.reboot(first, second, third), time.sleep(3), cluster.start(first), time.sleep(5)
     code, said = force(cluster, lambda: FAULT and (cluster.start(third), time.sleep(8)))
     return (time.sleep(1) or cluster.leader("b") < 0) and f"b is not forced; exit {code}: {said.splitlines()[-1]}"
