@@ -11,5 +11,6 @@ pub mod read_barrier;
 pub mod replicas;
 mod verdict;
 pub mod voters;
+pub mod waivers;
 
 pub use verdict::Verdict;

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
+use shoal_storage::{Age, Certainty, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
 use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
+use crate::pair::Pair;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -21,7 +22,20 @@ pub enum Message {
     Append {
         session: Session,
         high_watermark: Offset,
+        /// Whether its end counts as a `Point`.
+        is_point: bool,
     },
+    /// [Confirm](crate::link::confirmations) your log this far.
+    Point(Session, Offset),
+    /// My own disk has so many of the points that I have sent.
+    Synced(u64),
+    /// Mine has so many of yours, and so many I know to be on both.
+    Confirmed {
+        synced: u64,
+        paired: u64,
+    },
+    /// But not the one of this number.
+    Declined(u64),
     ToFollower(Session, FromLeader),
     ToLeader(Session, FromFollower),
     /// Has any of your partitions changed since this index of the metadata? See [`crate::barrier`].
@@ -125,8 +139,6 @@ pub enum FromFollower {
     Follow(Position, Fingerprints),
     /// Opens a session only to ask leave to cut a damaged log that cannot be mended.
     Damaged,
-    /// The log is synced this far, and so is its stamp of this epoch.
-    Synced(Offset),
     /// Send no more.
     Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
@@ -137,6 +149,10 @@ pub enum FromFollower {
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
+    /// In this session acknowledgements need not wait for `Saved`.
+    Waived,
+    /// Consumers read here, so tell me of each commit at once.
+    HasReaders,
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -157,6 +173,19 @@ pub struct Position {
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
     pub provenance: Provenance,
+    /// See [`Log::promised`](shoal_storage::Log::promised).
+    pub promised: Offset,
+    pub last_writes: LastWrites,
+}
+
+/// What a follower knows of the records above its high watermark.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LastWrites {
+    NotAcknowledged,
+    /// None beyond this pair was acknowledged, whose last record is of this reign.
+    Within(Pair, Reign),
+    /// It has restarted since.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,12 +194,17 @@ pub enum FromLeader {
     Begin {
         history: History,
         epoch_start: Offset,
+        high_watermark: Offset,
         cutoffs: Cutoffs,
         purged: Offset,
         clean_before: Offset,
     },
     /// It is not. Cut it where it parts from this.
-    Diverged(History),
+    Diverged {
+        history: History,
+        /// If nobody could say that those records were never committed.
+        set_aside: Option<Certainty>,
+    },
     /// What you would need is gone, or has expired: start afresh here.
     Restart {
         start: Offset,
@@ -179,8 +213,10 @@ pub enum FromLeader {
     },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
-    /// The high watermark has risen. Acknowledgements wait until you have synced it.
+    /// The high watermark has risen. Sync it.
     Committed(Offset),
+    /// The same, for your readers alone. Nothing waits for it.
+    Readable(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
     /// This much of the log is to go. It is also said in a session that carries no batches.
@@ -215,7 +251,7 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
-            Self::Committed(high_watermark) => size_of_val(high_watermark),
+            Self::Committed(offset) => size_of_val(offset),
             _ => 0,
         }
     }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, Offset, PartitionId};
 use shoal_disk::Disk;
 
@@ -21,10 +22,12 @@ pub(crate) const PARTIAL: &str = "set-aside.partial";
 const LONGEST_TOPIC: usize = 150;
 
 /// What is known of records that are set aside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Certainty {
     /// Some were committed, or the cluster has forgotten their log altogether.
     Committed,
+    /// They may have been acknowledged just before this replica went down, and an election did without it.
+    Uncertain,
     /// They lay above the high watermark that this replica knew of. Most likely nobody acknowledged them.
     Unconfirmed,
 }
@@ -33,6 +36,7 @@ impl Certainty {
     fn extension(self) -> &'static str {
         match self {
             Self::Committed => "committed",
+            Self::Uncertain => "uncertain",
             Self::Unconfirmed => "unconfirmed",
         }
     }
@@ -64,7 +68,7 @@ impl SetAsideFile {
     pub fn parse(name: &str) -> Option<Self> {
         let (number, rest) = name.strip_prefix(PREFIX)?.split_once('.')?;
         let (subject, extension) = rest.rsplit_once('.')?;
-        let certainty = [Certainty::Committed, Certainty::Unconfirmed]
+        let certainty = [Certainty::Committed, Certainty::Uncertain, Certainty::Unconfirmed]
             .into_iter()
             .find(|certainty| certainty.extension() == extension)?;
         Some(Self { number: number.parse().ok()?, subject: subject.to_owned(), certainty })

@@ -97,6 +97,9 @@ impl Leader {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
+        if *sent >= epoch_start {
+            peer.ask_to_confirm(cx.now.at, *session, *sent);
+        }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
         let more = *sent < end && !batches.is_empty();
         if follower.is_full && !more {

@@ -159,7 +159,8 @@ impl World {
             );
         }
         let mut alarms = self.checks.order.newest.losses().texts().filter(|text| !text.contains("override"));
-        if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
+        if let Some(alarm) = alarms.find(|it| !self.checks.excuses(it)).filter(|_| !self.checks.may_have_lost)
+        {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");
         }
     }

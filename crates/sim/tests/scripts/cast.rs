@@ -8,7 +8,7 @@ use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
 pub use shoal_sim::Way;
-use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
 pub const A: BrokerId = BrokerId(5);
@@ -19,6 +19,9 @@ pub const C: BrokerId = BrokerId(7);
 pub const FAILOVER: Duration = secs(15);
 /// Longer than any patience in a broker, so what has not happened by then will not.
 pub const FOR_GOOD: Duration = secs(20);
+
+/// By then every replica has synced that a write is committed.
+pub const WORD_SPREADS: Duration = ms(50);
 
 /// Five voters besides A, B and C, so that what befalls a replica leaves the controller alone.
 pub fn apart(story: impl AsyncFnOnce(&Sim) + 'static) {
@@ -58,7 +61,7 @@ pub async fn written(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> (TopicPar
     (partition, producer)
 }
 
-/// Has the leader commit one more record, which consumers can then read, and cuts its links to these followers before
+/// Has the leader acknowledge one more record, which consumers can then read, and cuts its links to these followers before
 /// they hear of that. Returns the record's offset.
 pub async fn committed_unbeknown(
     sim: &Sim,
@@ -67,13 +70,10 @@ pub async fn committed_unbeknown(
     followers: &[BrokerId],
 ) -> Offset {
     let leader = sim.leader_of(partition).unwrap();
-    let offset = sim.log_of(leader, partition).unwrap().end;
-    sim.hang_disk(leader, Drive::Logs);
-    producer.enqueue(1).await;
-    producer.work_for(ms(50)).await;
+    let offset = producer.write().await;
     sim.cut_one_way(&[leader], followers);
-    sim.repair_disk(leader, Drive::Logs);
     sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
+    assert!(followers.iter().all(|&it| sim.log_of(it, partition).unwrap().committed <= offset));
     offset
 }
 
@@ -123,6 +123,32 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
         .with_replication_factor(2);
     let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
+}
+
+/// As [`apart`], under the defaults and with two rounds for each write.
+pub fn apart_in_either_mode(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
+    apart(story.clone());
+    apart(async move |sim| {
+        take_two_rounds(sim).await;
+        story(sim).await;
+    });
+}
+
+/// The wait is so long that nobody is given up.
+pub async fn take_two_rounds(sim: &Sim) {
+    sim.configure_cluster(&[("auto.gone.after.ms", "86400000".to_owned())]).await;
+}
+
+/// Waits until every disk knows that the last acknowledged write is committed, if they do not yet.
+pub async fn let_word_spread(sim: &Sim) {
+    if sim.image().settings().gone_after.is_none() {
+        sim.sleep(WORD_SPREADS).await;
+    }
+}
+
+/// How the name of the file ends, if a broker went down just as offset 1 of `t` was acknowledged. Both raise an alarm.
+pub fn last_write_set_aside(sim: &Sim) -> &'static str {
+    if sim.image().settings().gone_after.is_some() { ".t-0.1-2.committed" } else { ".t-0.1-2.uncertain" }
 }
 
 /// As [`apart`], once in each [`Way`].
