@@ -749,8 +749,8 @@ So it is **narrower.** An independent check read it, and found that justified.
 | Case | Change, and why |
 |---|---|
 | `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bug-abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
-| `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Nobody else has checked that. |
-| `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. Nobody else has checked that. |
+| `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Fair, says an independent check: the writes under way may be stored. |
+| `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. As strict, says an independent check, though another wording would pass unseen. |
 | `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
 
 ## The census, and overdue writes
@@ -809,8 +809,8 @@ An independent check read the differences of the test folders, the cases, the st
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
-| `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | Not yet checked. |
-| `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | Not yet checked. |
+| `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | As strict: only the set-up differs. (An independent check, by reading.) |
+| `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | As strict. (An independent check, by reading.) |
 | The voters' model | It ruled out every history in which all disks forget a decision, and so no longer saw a decision that only one disk held. It now does so only once a majority has gone back. | Stricter. (An independent check, by reading.) |
 
 ## Turns without pairs
@@ -828,7 +828,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | Test | Change, and why | Verdict |
 |---|---|---|
 | Three tests of the random leap, in `failover` | The leap is gone. Three others demand that epochs never fall, and the scripts in `histories.rs` that histories are told apart. | Fair. (An independent check, by reading.) |
-| The lineage's tests of absentees and of a take-over's reports | Those guesses are gone. Two scripts demand no false alarm, and that a removed log stays until it has been compared. | Not yet checked. |
+| The lineage's tests of absentees and of a take-over's reports | Those guesses are gone. Two scripts demand no false alarm, and that a removed log stays until it has been compared. | Fair: they tested code that is gone, and formats 7 and 8 are still read. (An independent check, by reading.) |
 | Five tests of waits in `hang_ups`, and four in `warrants` | Those waits are gone. Tests of the probe and the fences take their place. | Fair: the cases of those stories still hold. (An independent check, by reading.) |
 | `late_commits` | A member's late commit may now be refused, where it had to be dropped. | As strict: it must still not take effect. (An independent check, by reading.) |
 | `open_bugs::cut_off_broker_keeps_acls`, and the case `old-password-behind-a-cut` | They demanded the impossible. The answer must now name the broker that has not heard. | **Weaker,** and stated as a limit. (An independent check, by reading.) |
@@ -846,16 +846,16 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | Its premise, a rebuild of over 20 s, rested on old values that compaction failed to remove. Without them it took 10 s. The log now begins with 150 batches that their producers pin. No assertion, delay or limit has changed, and it still catches `purge-overtakes-a-rebuild`. | Not yet checked. |
-| The three unit tests of `compaction.rs` | They looked into a map that is gone. One test now runs whole passes, over large records and over many tiny ones, and checks where each slice ends. Every key is hashed, so none can take more memory. | Not yet checked. |
+| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | Its premise, a rebuild of over 20 s, rested on old values that compaction failed to remove. Without them it took 10 s. The log now begins with 150 batches that their producers pin. No assertion, delay or limit has changed, and it still catches `purge-overtakes-a-rebuild`. | As strict. (An independent check, by reading.) |
+| The three unit tests of `compaction.rs` | They looked into a map that is gone. One test now runs whole passes, over large records and over many tiny ones, and checks where each slice ends. Every key is hashed, so none can take more memory. | As strict for slices. No unit test has a long key any more. (An independent check, by reading.) |
 
 ## One health policy
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | Not yet checked. |
-| The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | Not yet checked. |
-| `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Not yet checked. |
+| `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | As strict, and they now test the judging too. (An independent check, by reading.) |
+| The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | As strict. (An independent check, by reading.) |
+| `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Fair: it stays a known failure until all 16 pass. (An independent check, by reading.) |
 
 ## Writes in one round
 
@@ -863,18 +863,25 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `committed_unbeknown`, in four scripts | It cut a leader off before its own sync, after which nothing commits any more. It now does so just after the acknowledgement, and asserts that no follower knows. | Not yet checked. |
-| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside` | They expected a file with no alarm, and now demand an alarm. | Not yet checked. |
-| `a_record_that_two_old_disks_have_outvoted_is_set_aside`, `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` | As before with two rounds. With one the file may end in `.uncertain`, with the same alarm. | Not yet checked. |
-| `two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them`, `…_that_is_up_and_out_of_sync` | As before with two rounds, and with one after a pause of 50 ms. With no pause that copy leads and nothing is lost, which two scripts of `last_writes.rs` demand. | Not yet checked. |
-| `a_process_that_crashes_counts_at_once_beside_machines_that_never_return` | The same two ways. **With one round and no pause the promise is weaker:** the last write is served once a second replica is back (`a_lone_replica_that_has_restarted_…`). | Not yet checked. |
-| `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | Not yet checked. |
-| `a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late` | The same two ways. **With one round and no pause it is weaker:** after two overrides, the record leaves the log. | Not yet checked. |
-| `a_record_that_was_given_up_replaces_no_value_in_any_copy`, and its twin | They compare two copies, of which one may have put off its last pass. Quicker writes made other segments, and showed that. Both must now compact to the end. | Not yet checked. |
-| Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | Not yet checked. |
-| `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | Not yet checked. |
-| `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | Not yet checked. |
-| The audit's false alarms | `.uncertain` is excused for a broker that an operator gave up or whose disk was exchanged, and after a take-over. | Not yet checked. |
+| `committed_unbeknown`, in four scripts | It cut a leader off before its own sync, after which nothing commits any more. It now does so just after the acknowledgement, and asserts that no follower knows. | Stricter, since the record is now acknowledged. They do not run with two rounds. (An independent check, by reading.) |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside` | They expected a file with no alarm, and now demand an alarm. | Stricter. (An independent check, by reading.) |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside`, `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` | As before with two rounds. With one the file may end in `.uncertain`, with the same alarm. | As strict. (An independent check, by reading.) |
+| `two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them`, `…_that_is_up_and_out_of_sync` | As before with two rounds, and with one after a pause of 50 ms. With no pause that copy leads and nothing is lost, which two scripts of `last_writes.rs` demand. | As strict, with those two scripts. (An independent check, by reading.) |
+| `a_process_that_crashes_counts_at_once_beside_machines_that_never_return` | The same two ways. **With one round and no pause the promise is weaker:** the last write is served once a second replica is back (`a_lone_replica_that_has_restarted_…`). | **Weaker** under the defaults, and the guarantees say so. (An independent check, by reading.) |
+| `two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third` | The same two ways. **With one round and no pause the promise is weaker:** after `shoal gone` an old disk leads, and the record is set aside with an alarm. | **Weaker** under the defaults: an acknowledged record leaves the log where it stayed. That takes two old disks and an operator. (An independent check, by reading.) |
+| `a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late` | The same two ways. **With one round and no pause it is weaker:** after two overrides, the record leaves the log. | **Weaker** under the defaults. No script has that story without the pause. (An independent check, by reading.) |
+| `a_record_that_was_given_up_replaces_no_value_in_any_copy`, and its twin | They compare two copies, of which one may have put off its last pass. Quicker writes made other segments, and showed that. Both must now compact to the end. | As strict: more compaction gives the bug more chances. (An independent check, by reading.) |
+| Executions 5 and 6 in `replicas.rs` | They run with two rounds, since with one the leader makes way, or has its pair pinned, before their danger arises. In 6 the follower's disk hangs in place of the leader's. | As strict with two rounds. Under the defaults only the model and `last_writes.rs` stand in for them. (An independent check, by reading.) |
+| `but_no_leader_moves_when_every_disk_crawls`, `any_broker_says_failing_…`, `slow_and_lossy_leader` | Their faults no longer stop one round. They run as before with two, and the first two have a twin with one. | As strict with two rounds. Nothing shows whether `slow_and_lossy_leader` is still a bug under the defaults. (An independent check, by reading.) |
+| `check/synced.rs`, `check/survivors.rs` | A disk must say that an acknowledged record is committed *or may be acknowledged*. An alarm is demanded for either. | The second is stricter. The first is **weaker** by design, and takes the waiver from the log and not from the setting. One script holds that none is given under it. (An independent check, by reading.) |
+| The audit's false alarms | `.uncertain` is excused for a broker that an operator gave up or whose disk was exchanged, and after a take-over. | **Weaker** by design. The excuse is tied to that broker, but lasts for the rest of the seed. (An independent check, by reading.) |
+
+## Found by running every case, and by reading the differences
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `force-acts-on-old-risk`, `force-stops-halfway` | A killed process now finds its memo and leads again, so there was nothing to force, and both hung. Their brokers now lose the memo too. | Restored by an independent check. Nobody else has checked that. |
+| The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
 
 ## What we learnt
 
