@@ -527,7 +527,7 @@ An independent check, by reading only, found these in the diff, where no row had
 
 ## The eleven checks that were made weaker
 
-[The promises](../docs/promises.md#checks-that-were-made-weaker-and-stay-so) name eleven. This is their state at `835c4c2`, by an independent check, by reading only.
+[The first check](past-verdicts.md#checks-that-were-made-weaker-and-stay-so) named eleven. This is their state at `835c4c2`, by an independent check, by reading only.
 One is as strict as it was. The others keep an excuse, and for two of those a part of what it hides is not listed as a bug.
 
 | Check | State | Is the excuse sound? | What it hides |
