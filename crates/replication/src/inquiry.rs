@@ -46,7 +46,7 @@ pub struct Answer {
 
 pub(crate) struct Leftover {
     since: Moment,
-    /// The end of its [pair](crate::pair), if that leader has led until the removal and has stayed. Otherwise zero.
+    /// How much of its [pair](crate::pair) may be acknowledged, if that leader has led until the removal and has stayed. Otherwise zero.
     pub paired: Offset,
     /// Known once its last committed batch has been read.
     question: Option<Question>,

@@ -180,7 +180,7 @@ impl Replicas {
                     && image.partition(id).is_some_and(|it| it.replica(pair.with).is_some())
             };
             if let Some((pair, leftover)) = last_pair.filter(has_stayed).zip(self.removed_at.get_mut(&id)) {
-                leftover.paired = pair.end;
+                leftover.paired = pair.end.min(self.cx.log(id).acknowledged_within());
             }
             return;
         }

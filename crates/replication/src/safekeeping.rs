@@ -44,6 +44,10 @@ pub fn may_remove(
 ) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
+        // A later leader may rightly lack the batch that was compared.
+        false if has_other_batch && cx.log(id).committed().max(parting.earliest) < paired => {
+            return cx.store.set_aside(id, 0, Certainty::Uncertain);
+        }
         false => has_other_batch,
     };
     let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };

@@ -227,3 +227,44 @@ fn a_follower_that_misses_only_its_leaders_word_is_dropped() {
         assert_eq!(standing(sim, &partition, C), Standing::Behind);
     });
 }
+
+/// Only A and C have offset 1, so nobody has acknowledged it. Returns the file for which C raises an alarm.
+async fn lose_the_leader_as_c_is_removed(sim: &Sim, partition: &TopicPartition) -> Option<String> {
+    sim.expect(FAILOVER, "C is removed", || sim.state_of(partition).unwrap().replica(C).is_none()).await;
+    sim.cut_power(A);
+    sim.expect(FAILOVER, "another leads", || sim.leader_of(partition).is_some_and(|it| it != A)).await;
+    assert_eq!(sim.producer(partition).await.write().await, 1);
+    sim.sleep(FOR_GOOD).await;
+    assert_eq!(sim.records_on_disk(C, partition), 0);
+    sim.image().broker(C).unwrap().set_aside.newest_committed.clone()
+}
+
+#[test]
+fn a_move_that_ends_just_before_its_leader_dies_raises_no_alarm() {
+    apart_on(Setup::of(9), async |sim| {
+        let (arriving, (partition, mut producer)) = (BrokerId(8), written(sim, "t", &[A, B, C]).await);
+        sim.hang_disk(arriving, Drive::Logs);
+        sim.reassign(&partition, Some(&[A, B, arriving])).await.unwrap();
+        sim.voters().into_iter().for_each(|voter| sim.hang_disk(voter, Drive::Metadata));
+        sim.repair_disk(arriving, Drive::Logs);
+        sim.sleep(ms(300)).await;
+        sim.cut(&[A], &[arriving]);
+        write_past(sim, &partition, &mut producer, C).await;
+        sim.voters().into_iter().for_each(|voter| sim.repair_disk(voter, Drive::Metadata));
+        assert_eq!(lose_the_leader_as_c_is_removed(sim, &partition).await, None);
+    });
+}
+
+/// It has had no time to end its waiver.
+#[test]
+fn a_replica_that_is_dropped_at_that_moment_does_not_call_its_log_committed() {
+    apart(async |sim| {
+        let fourth = sim.voters()[0];
+        let (partition, mut producer) = written(sim, "t", &[A, B, C, fourth]).await;
+        sim.cut(&[A], &[fourth]);
+        write_past(sim, &partition, &mut producer, C).await;
+        sim.reassign(&partition, Some(&[A, B, fourth])).await.unwrap();
+        let file = lose_the_leader_as_c_is_removed(sim, &partition).await;
+        assert!(file.as_ref().is_none_or(|it| it.ends_with(".uncertain")), "{file:?}");
+    });
+}
