@@ -808,6 +808,7 @@ An independent check read the differences of the test folders, the cases, the st
 | `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | As strict: the premise is narrower, and the limits stay. (An independent check, by reading.) |
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
+| `a_deposed_coordinator_that_has_not_heard_of_it_serves_no_old_offset` | With a lazy high watermark its follower told the old leader of the election, so its premise failed. It now lets 100 ms pass before the election. | As strict: only the set-up differs. (An independent check, by reading.) |
 | `a_slow_consumer_gets_old_records_beside_new_ones_and_errors` | It needs eight fetches of old records, and relied on a fetch getting 1 KiB of the MiB that it asked for. It now asks for 1 KiB. | As strict. (An independent check, by reading.) |
 | `repeat-within-one-and-a-half-seconds` | Its set-up took the probe's first byte for the answer, and hung up, which cancels the request. It now reads the whole answer. | As strict: only the set-up differs. (An independent check, by reading.) |
 | `late-gone-excuses-nothing` | It read its terminal once, and could get only the echo. It now reads to the end. | As strict. (An independent check, by reading.) |
@@ -863,6 +864,8 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
+| The case `absentee-returns-with-more` | It takes the alarm and the file of either kind. | As strict: it still demands the alarm and all ten records. (An independent check, by reading.) |
+| The simulator's exit with an error | A job that ended as the process died wrote its discarded memo again (seed 1321 of `e87c2677`). A real one has lost its name by then. | Fair. (An independent check, by reading.) |
 | `committed_unbeknown`, in four scripts | It cut a leader off before its own sync, after which nothing commits any more. It now does so just after the acknowledgement, and asserts that no follower knows. | Stricter, since the record is now acknowledged. They do not run with two rounds. (An independent check, by reading.) |
 | `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside` | They expected a file with no alarm, and now demand an alarm. | Stricter. (An independent check, by reading.) |
 | `a_record_that_two_old_disks_have_outvoted_is_set_aside`, `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` | As before with two rounds. With one the file may end in `.uncertain`, with the same alarm. | As strict. (An independent check, by reading.) |
@@ -882,6 +885,9 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 |---|---|---|
 | `force-acts-on-old-risk`, `force-stops-halfway` | A killed process now finds its memo and leads again, so there was nothing to force, and both hung. Their brokers now lose the memo too. | Restored by an independent check. Nobody else has checked that. |
 | The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
+| The seeds' retention by size | A batch may weigh 32 bytes more if its topic has ever had a codec. | Fair, and tied to that topic. (An independent check, by reading.) |
+| The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
+| The seeds' mix of faults | Some are drawn more often, to reach rare modes, and three are new. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
 ## What we learnt
 
