@@ -45,7 +45,9 @@ pub fn may_remove(
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
         // A later leader may rightly lack those, and have another batch in their place.
-        false if lacking_from(cx, id, parting) < paired => return cx.store.set_aside(id, 0, Certainty::Uncertain),
+        false if lacking_from(cx, id, parting) < paired => {
+            return cx.store.set_aside(id, 0, Certainty::Uncertain);
+        }
         false => has_other_batch,
     };
     let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };
