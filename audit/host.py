@@ -81,6 +81,7 @@ class Host:
                 return seconds
             case "slow":
                 hold(network.delaying(others, 0.1))
+                return network.overrun
 
     def suffer(self, fault, victims):
         if fault.kind == "old" and (fault.seed % 2 or not self.broker.copy.exists()):

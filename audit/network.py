@@ -34,6 +34,7 @@ class Network:
     def __init__(self, address):
         self.void, self.slow = tunnel("void", self.VOID, address), tunnel("slow", self.SLOW, address)
         self.delay, self.held, self.serial = 0, queue.SimpleQueue(), itertools.count()
+        self.overrun = {"seconds": 0.0, "packets": 0}  # the most by which a packet left late, and of how many
         # Delivery to this host is the kernel's first rule. Ours must come before it.
         ip("rule add priority 30000 lookup local")
         subprocess.run("ip rule del priority 0".split(), capture_output=True)
@@ -51,6 +52,7 @@ class Network:
         while True:
             due, packet = self.held.get()
             sleep_until(due)
+            self.overrun.update(seconds=max(self.overrun["seconds"], time.time() - due), packets=self.overrun["packets"] + 1)
             raw.sendto(packet, (socket.inet_ntoa(packet[16:20]), 0))
 
     @contextmanager
@@ -64,5 +66,5 @@ class Network:
         return self.rules(1, [f"from {a} blackhole" for a in senders] + [f"to {a} iif lo lookup {self.VOID}" for a in receivers])
 
     def delaying(self, receivers, seconds):
-        self.delay = seconds
+        self.delay, self.overrun = seconds, {"seconds": 0.0, "packets": 0}
         return self.rules(10_001, [f"to {a} iif lo fwmark 0/{RELEASED} lookup {self.SLOW}" for a in receivers])
