@@ -44,7 +44,11 @@ pub fn may_remove(
 ) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
-        false => has_other_batch || lacking_from(cx, id, parting) < paired,
+        // A later leader may rightly lack those, and have another batch in their place.
+        false if lacking_from(cx, id, parting) < paired => {
+            return cx.store.set_aside(id, 0, Certainty::Uncertain);
+        }
+        false => has_other_batch,
     };
     let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };
     let reason = match lacking_from(cx, id, parting) {
