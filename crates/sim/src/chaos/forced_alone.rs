@@ -24,7 +24,12 @@ pub async fn strike(sim: &Sim) {
             _ = sim.excuse_absent_voters().await;
             _ = sim.force_leader(&partition).await;
         }
-        sim.within(secs(15), "the forced leader serves the last write", sim.consumer(&partition).read_to(offset + 1)).await;
+        sim.within(
+            secs(15),
+            "the forced leader serves the last write",
+            sim.consumer(&partition).read_to(offset + 1),
+        )
+        .await;
         sim.heal();
         sim.settle().await;
     };
