@@ -312,8 +312,8 @@ impl Question {
             Wanted::EndOfEpoch(asked) if knows_end_of(&leading, asked) => Ok(None),
             // Until then the last leader may have acknowledged more than our high watermark shows.
             Wanted::Time(..) if !leading.is_settled() => Err(ErrorCode::OffsetNotAvailable),
-            Wanted::Time(..) => pass_barrier(now, replicas, self.id?, arrival, Claim::Absence),
-            _ => pass_barrier(now, replicas, self.id?, arrival, Claim::Presence),
+            Wanted::Start { .. } => pass_barrier(now, replicas, self.id?, arrival, Claim::Presence),
+            _ => pass_barrier(now, replicas, self.id?, arrival, Claim::Absence),
         }
     }
 
@@ -406,11 +406,10 @@ impl Question {
 }
 
 /// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
-/// hold more of it, be elected, and serve that. Likewise a successor may commit more of our own epoch than we have.
+/// hold more of it, be elected, and serve that. Of our own epoch, a successor may commit more, and a machine that was
+/// put back with its memory may have forgotten some.
 fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
-    epoch < 0
-        || epoch == leading.epoch.0 && leading.high_watermark == leading.log.end()
-        || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
+    epoch < 0 || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 
 /// For the first record at or after a time.

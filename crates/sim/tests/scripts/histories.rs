@@ -198,6 +198,24 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
 
 /// B says that the metadata has not changed, while it has yet to show its last batch. Each answer is checked as it comes.
 #[test]
+fn a_reverted_leader_ends_no_epoch_until_the_logs_have_been_compared() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let (snapshot, epoch) = (sim.copy_disks(A), sim.state_of(&partition).unwrap().epoch.0);
+        producer.write().await;
+        sim.consumer(&partition).read_to(2).await;
+        sim.filter(&sim.all_but(&[A]), &[A], Cut::Udp);
+        sim.cut(&[A], &[B]);
+        sim.revert(&snapshot);
+        sim.expect(FAILOVER, "it is back", || sim.log_of(A, &partition).is_some()).await;
+        for _ in 0..20 {
+            assert!(sim.end_of_epoch(A, &partition, epoch).await.is_err());
+            sim.sleep(ms(1)).await;
+        }
+    });
+}
+
+#[test]
 fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
