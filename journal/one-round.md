@@ -65,7 +65,7 @@ All of this concerns the writes of about the last 30 ms, and none of it holds un
 - A removed replica that was away, and has restarted, sets them aside with an event but no alarm if a reverted leader has lost them.
 - If all records of an added partition are that recent, and a restored cluster adds it again in the same epoch and leaves that epoch without a write, the absentee cuts them unseen.
 - A pin drops the third replica, which can then no longer lead by itself.
-- A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them.
+- A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them. That is [an open bug](bug-reverted-leader-cuts-the-last-writes.md).
 
 ## The gain
 
