@@ -98,4 +98,5 @@ One run each on a quiet 32-core machine, at `9164810d`, which also acknowledges 
 
 In `machine-loss`, partitions that were led elsewhere waited at most 103 ms, against 567 ms.
 
-**Three of the nine stops in `rolling` held some writes for 280 to 630 ms, and we do not know why.** They were those of brokers 5, 6 and 7, which have no vote. The first stop's second had a p99 of 139 ms.
+Three of the nine stops in `rolling` held some writes for 280 to 630 ms. They were those of brokers 5, 6 and 7, which have no vote. The tree that spreads the log leaves a stopped broker out, and did so already
+for the entry of its own handover. So it heard of that only by chance, and kept its clients waiting. Its parent now pushes that entry too, and in the simulator it hears within 30 ms.

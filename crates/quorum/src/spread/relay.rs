@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
+use shoal_metadata::Duty;
 
 use super::tree::{Branches, branches};
 use crate::log::Log;
@@ -24,6 +25,8 @@ const BURST: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Relay {
     branches: Branches,
+    /// Children that have just handed over. They send their clients on once they have that entry too.
+    leaving: Vec<SocketAddr>,
     pushed: u64,
     /// Packed once for all who ask, for as long as the log can take them on from there.
     snapshot: Option<(u64, Bytes)>,
@@ -33,7 +36,10 @@ pub struct Relay {
 
 impl Relay {
     pub fn take_place(&mut self, state: &State, me: BrokerId) {
-        self.branches = branches(state, me);
+        let before = std::mem::replace(&mut self.branches, branches(state, me));
+        let stopped = state.image.brokers().filter(|broker| broker.health.duty == Duty::Stopped);
+        let stopped = stopped.map(|broker| broker.registration.peer_address);
+        self.leaving.extend(stopped.filter(|address| before.children.contains(address)));
     }
 
     /// Passes on what was applied since the last call, or else a new pulse.
@@ -50,6 +56,7 @@ impl Relay {
         let aside = if moved { Body::Nudge } else { Body::Beacon };
         let body = run.map_or(Body::Beacon, Body::Committed);
         out.extend(self.branches.children.iter().map(|child| (*child, body.clone())));
+        out.extend(self.leaving.drain(..).map(|child| (child, body.clone())));
         out.extend(self.branches.neighbours_children.iter().map(|child| (*child, aside.clone())));
         self.pushed = state.index();
         self.snapshot.take_if(|(index, _)| *index < log.base().index);

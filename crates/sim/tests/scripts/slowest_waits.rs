@@ -147,3 +147,18 @@ fn but_not_one_that_carries_nothing_for_two_seconds() {
         });
     }
 }
+
+#[test]
+fn a_broker_that_stops_hears_at_once_that_it_has_handed_over() {
+    script(nine(), async |sim| {
+        let voters = voters::<5>(sim).await;
+        for broker in sim.all_but(&voters) {
+            sim.terminate(broker);
+            let has_heard = || sim.image_of(broker).is_some_and(|image| !image.is_live(broker));
+            sim.expect(ms(30), "it can send its clients on", has_heard).await;
+            sim.sleep(secs(1)).await;
+            sim.start(broker);
+            sim.settle().await;
+        }
+    });
+}
