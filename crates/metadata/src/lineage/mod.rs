@@ -71,6 +71,10 @@ impl Recovery {
         *self == Self::TakeOver
     }
 
+    fn may_change_history(&self) -> bool {
+        matches!(self, Self::Override { .. } | Self::TakeOver)
+    }
+
     /// The offset below which it casts no doubt on any log.
     fn parts_from(&self) -> Offset {
         match *self {
@@ -104,7 +108,7 @@ impl Lineage {
     }
 
     fn add(&mut self, epoch: LeaderEpoch, recovery: Recovery) {
-        if matches!(recovery, Recovery::Override { .. } | Recovery::TakeOver) {
+        if recovery.may_change_history() {
             (self.forgotten_promise, self.pairs_from, self.pin) = (0, Some(epoch), None);
         }
         self.recoveries.push((epoch, recovery));

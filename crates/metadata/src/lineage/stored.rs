@@ -56,7 +56,19 @@ impl From<Of8> for Lineage {
             RecoveryOf8::Override(committed, _) => (epoch, Recovery::Override { committed }),
             RecoveryOf8::TakeOver(..) => (epoch, Recovery::TakeOver),
         }));
-        Self { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise, ..Self::default() }
+        let voiding = recoveries.iter().filter(|(_, it)| it.may_change_history()).map(|&(epoch, _)| epoch);
+        let pairs_from = voiding.chain(removals.iter().map(|it| it.epoch)).max();
+        Self {
+            recoveries,
+            summary,
+            removals,
+            origin,
+            stand_ins,
+            skips,
+            forgotten_promise,
+            pairs_from,
+            pin: None,
+        }
     }
 }
 
