@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
-use shoal_storage::Lookup;
+use shoal_base::{Offset, PartitionId, Threshold, threshold};
+use shoal_storage::{Fingerprint, Lookup};
 
 use crate::context::Context;
 
@@ -18,23 +18,6 @@ pub struct Fingerprints {
     /// In order. One that compaction has thinned is left out, since each copy does that in its own time. `None` if these
     /// offsets are damaged.
     pub batches: Option<Vec<Fingerprint>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    pub base: Offset,
-    pub end: Offset,
-    epoch: LeaderEpoch,
-    checksum: u32,
-}
-
-impl Fingerprint {
-    fn of(batch: &Batch) -> Option<Self> {
-        let header = batch.header();
-        let (base, end) = (header.base_offset(), header.end_offset());
-        let is_whole = Offset::from(header.record_count()) == end - base;
-        is_whole.then(|| Self { base, end, epoch: header.leader_epoch(), checksum: header.checksum() })
-    }
 }
 
 impl Fingerprints {
@@ -52,6 +35,9 @@ impl Fingerprints {
         /// So much that a batch's own size hardly counts.
         const EACH: usize = 1 << 30;
         let (first, end) = (from.max(cx.log(id).start()), cx.log(id).end());
+        if let kept @ [.., last] = cx.log(id).evicted_fingerprints(first) {
+            return Some(Self { from, until: last.end, batches: Some(kept.to_vec()) });
+        }
         match cx.store.read_with_overhead(id, first, end, (SHOWN_AT_ONCE.get() + 1) * EACH, EACH) {
             Lookup::Loading => None,
             Lookup::Damaged => {
@@ -63,7 +49,7 @@ impl Fingerprints {
                 Some(Self {
                     from,
                     until,
-                    batches: Some(batches.iter().filter_map(Fingerprint::of).collect()),
+                    batches: Some(batches.iter().filter_map(|it| Fingerprint::of(it.header())).collect()),
                 })
             }
         }

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, mark};
-use shoal_storage::{History, Reign};
+use shoal_storage::{Fingerprint, History, Reign};
 
 use crate::Replicas;
-use crate::fingerprints::{Fingerprint, Fingerprints};
+use crate::fingerprints::Fingerprints;
 use crate::notice::Output;
 use crate::role::Role;
 use crate::safekeeping::may_remove;

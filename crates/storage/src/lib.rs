@@ -45,8 +45,8 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{
-    Age, Cutoffs, Expiry, Generation, History, Label, Log, Original, Parting, PastProducers, Provenance,
-    Reign, SequenceCheck,
+    Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, Log, Original, Parting, PastProducers,
+    Provenance, Reign, SequenceCheck,
 };
 pub use mend::Patch;
 pub use reads::Reader;

@@ -7,12 +7,12 @@
 
 use shoal_base::{BrokerId, Offset, PartitionId, mark};
 use shoal_metadata::Standing;
-use shoal_storage::Log;
+use shoal_storage::{Fingerprint, Log};
 
 use super::Leader;
 use super::pairs::{Cut, Shown};
 use crate::context::{AfterSync, Context};
-use crate::fingerprints::{Fingerprint, Fingerprints};
+use crate::fingerprints::Fingerprints;
 use crate::message::{FromLeader, LastWrites, Message, Position, Session};
 
 /// A comparison of batches that is under way. The session carries none meanwhile.

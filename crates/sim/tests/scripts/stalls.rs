@@ -318,6 +318,22 @@ fn a_broker_that_was_demoted_for_its_reads_stores_writes_when_it_is_needed() {
 }
 
 #[test]
+fn a_follower_whose_reads_hang_shows_the_writes_that_were_under_way() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[B, A]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        sim.delay_jobs(A, JobKind::Reads, HANG);
+        // Meanwhile the follower writes a batch to its segment and evicts it.
+        sim.delay_jobs(B, JobKind::Journal, secs(1));
+        sim.sleep(ms(500)).await;
+        sim.delay_jobs(B, JobKind::Journal, Duration::ZERO);
+        sim.reset_connections(A, 1.0);
+        sim.expect_throughout(secs(30), "writes flow", || traffic.is_flowing(sim)).await;
+        traffic.stop(sim);
+    });
+}
+
+#[test]
 fn voters_whose_reads_hang_still_elect_a_controller() {
     script(Setup::of(3), async |sim| {
         let [controller, b, c] = voters(sim).await;

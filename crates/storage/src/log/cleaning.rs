@@ -424,7 +424,7 @@ impl Log {
         }
         cleaning.cleaned = pass.noted_until.expect("keys are noted before anything is copied");
         // Memory must not go on serving a value whose tombstone is gone from the segments.
-        self.tail.evict(cleaning.cleaned);
+        self.tail.evict(cleaning.cleaned, cleaning.cleaned);
         mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
         cleaning.purged = cleaning.purged.max(pass.plan.horizon);
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);

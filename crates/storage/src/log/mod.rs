@@ -6,6 +6,7 @@ mod cleaning;
 mod damage;
 mod epochs;
 mod evicted;
+mod fingerprint;
 mod generation;
 mod producer_ids;
 mod producers;
@@ -26,6 +27,7 @@ pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
 pub use self::epochs::{History, Parting, Reign};
+pub use self::fingerprint::Fingerprint;
 pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
@@ -158,6 +160,11 @@ impl Log {
     /// Whether to read from this offset on needs no disk.
     pub fn is_in_memory(&self, from: Offset) -> bool {
         from.max(self.start()) >= self.tail.from()
+    }
+
+    /// Of every batch between this offset and those in memory, or else of none.
+    pub fn evicted_fingerprints(&self, from: Offset) -> &[Fingerprint] {
+        self.tail.evicted_fingerprints(from)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -9,6 +9,7 @@ use std::mem;
 use bytes::Bytes;
 use shoal_base::{Batch, BatchHeader, Offset, Threshold, prefetch, threshold};
 
+use super::Fingerprint;
 use crate::journal::Spot;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
@@ -16,6 +17,7 @@ const OVERHEAD: u64 = 128;
 const NEAR: usize = 8;
 pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
+const FINGERPRINTS_KEPT: usize = 1024;
 
 /// Positions count the bytes of all the batches that the tail has held, less those that were truncated.
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub(crate) struct Tail {
     end_position: u64,
     /// Every batch of the log that ends after this is here.
     from: Offset,
+    /// Of the batches just before `from`, without a gap, if they were not committed when they were evicted.
+    evicted: Vec<Fingerprint>,
     /// This many at the front have been given a place in a segment.
     flushed: usize,
     unflushed_bytes: u64,
@@ -216,18 +220,43 @@ impl Tail {
         self.flushed = self.flushed.min(kept);
         self.unflushed_bytes = self.bytes_from(self.flushed);
         self.from = self.from.min(to);
+        self.evicted.retain(|it| it.end <= to);
     }
 
     pub fn raise_start(&mut self, start: Offset) {
         self.drop_first(self.first_ending_after(start));
         self.from = self.from.max(start);
+        self.evicted.retain(|it| it.end > start);
     }
 
     /// Lets go of flushed batches up to `offset`, which must be readable from their segments by now.
-    pub fn evict(&mut self, offset: Offset) {
+    pub fn evict(&mut self, offset: Offset, committed: Offset) {
         let count = self.first_ending_after(offset).min(self.flushed);
         self.from = count.checked_sub(1).map_or(self.from, |last| self.batches[last].end);
+        self.keep_fingerprints(count, committed);
         self.drop_first(count);
+    }
+
+    /// The next leader compares the batches that are not committed, and must be able to when this disk's reads hang.
+    fn keep_fingerprints(&mut self, count: usize, committed: Offset) {
+        self.evicted.retain(|it| it.end > committed);
+        for number in self.first_ending_after(committed)..count {
+            match Fingerprint::of(BatchHeader::of_verified(self.bytes_of(&self.batches[number]))) {
+                Some(fingerprint) => self.evicted.push(fingerprint),
+                None => self.evicted.clear(),
+            }
+        }
+        self.evicted.drain(..self.evicted.len().saturating_sub(FINGERPRINTS_KEPT));
+        self.evicted.shrink_to_fit();
+    }
+
+    pub fn evicted_fingerprints(&self, from: Offset) -> &[Fingerprint] {
+        match self.evicted.first() {
+            Some(first) if first.base <= from => {
+                &self.evicted[self.evicted.partition_point(|it| it.end <= from)..]
+            }
+            _ => &[],
+        }
     }
 
     fn drop_first(&mut self, count: usize) {

@@ -86,7 +86,7 @@ impl Store {
     pub(super) fn evict_early(&mut self, id: PartitionId, before: Offset) -> bool {
         let Some(log) = self.logs.get_mut(&id).filter(|log| log.tail.from() < before) else { return true };
         let unwritten = self.tails.flushing.iter().filter(|flushed| flushed.id == id).map(|it| it.from).min();
-        log.tail.evict(unwritten.map_or(before, |from| from.min(before)));
+        log.tail.evict(unwritten.map_or(before, |from| from.min(before)), log.committed());
         unwritten.is_none_or(|from| from >= before)
     }
 
@@ -99,7 +99,8 @@ impl Store {
             // After a truncation, the same offsets may be on their way to a segment again.
             if let Some(log) = self.logs.get_mut(&old.id) {
                 let unwritten = flushing.iter().find(|flushed| flushed.id == old.id);
-                log.tail.evict(unwritten.map_or(old.end, |flushed| old.end.min(flushed.from)));
+                log.tail
+                    .evict(unwritten.map_or(old.end, |flushed| old.end.min(flushed.from)), log.committed());
             }
         }
     }
