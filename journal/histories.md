@@ -64,6 +64,22 @@ The simulator now reverts machines and restores clusters (`sim/src/chaos/second_
 - A reverted leader gave a latest offset from the past. Its followers had said that the metadata was unchanged, just before their logs showed what it lacked. For such answers a follower now counts only once its log has been compared on that link.
 - We had thought that only a revert makes a leader yield. So does an old disk with a longer history that was given up, if it wins while the better disk is not mounted. Yielding saves the records there too.
 
+## Comparing on a disk whose reads hang
+
+A broker that was demoted for its reads was needed again, and writes stopped for good. A write had been under way when it lost the leadership. It had evicted that batch, and the new leader waited to be shown it.
+The script for this failed at one commit and passed at the next, which had only dealt it other dice. Started at 120 other moments it failed at 2, so the newer changes that we first suspected were not at fault.
+
+| Option | Why not |
+|---|---|
+| Skip the comparison | It is the only guard against a reverted machine |
+| Have the follower cut what it cannot show | For a moment, acknowledged records would have one copy |
+| Evict nothing above the high watermark | The memory for tails would have no bound |
+
+So a tail keeps the fingerprints of the batches that it evicts before they are committed: 24 bytes each, for 1,024 at most. A log that evicts only committed batches allocates nothing.
+Both failures are gone, and `stalls::a_follower_whose_reads_hang_shows_the_writes_that_were_under_way` fails without the change.
+
+The disk is still read if the broker has restarted since, if more batches were under way, or if it evicted a batch as committed that the other side knows neither as committed nor by its pair.
+
 ## Wrong guesses
 
 The model first assumed only that the last holder of an *acknowledged* record is heard before it is dropped. It then lost, in 8 steps, a record that had been read but not yet acknowledged. That is the same [limit](bug-reverted-machine-stays-trusted.md), and the assumption now names both.
