@@ -890,6 +890,21 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
 | The seeds' mix of faults | Some are drawn more often, to reach rare modes, and three are new. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
+## Fresh seeds after one round, the read barrier and transfers
+
+[Fresh seeds](fresh-seeds.md#while-six-changes-met) has the failures.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' audit of retention | It set the clocks right if two were still wrong and the date was lost. Of two brokers, one wrong clock is enough (140004797). It now asks that enough were wrong once, and that half of the voters' still are. | Not yet checked. |
+| The ledger's `retention.bytes` | It weighed a batch as sent, and a topic's codec can make a tiny one larger. In a topic that has had a codec, each batch may weigh 32 bytes more. | Not yet checked. |
+| The seeds' 15 s, with two copies | A useless leader was already excused while its only follower was a suspect. When it was killed after 14 s, the check left 1 s for a wait of 3 (140011813). The 15 s now begin when that excuse ends. | Not yet checked. |
+| The seeds' 15 s, where large packets are lost | A link counted as hung for 3.5 s after its last retry, though a new one had carried all waiting writes (140016101, and by its description 505849). A spell now ends when all that waited has committed. | Not yet checked. **Weaker:** a partition that stalls again and again, each time for under 15 s, now passes. |
+| The seeds' upgrades | A run of the old binary exited just after healing, and nothing started the new one (620). It is now started, if the installed binary can serve. | Not yet checked. |
+| The seeds' `shoal gone` | The absentee had been drained, and was forgotten before the operator spoke (140023324). That now ends the operator's tries. | Not yet checked. |
+| The seeds' take-over | The heir was given its own term, and another survivor was in the next (140022761). It declined, as documented. The story now allows the heir 5 s to learn that term first. | Not yet checked. |
+| The seeds' mix of faults | Three lingering faults and a story are new, and others have more weight, so that rare marks are reached. A third of the storms have a lingering fault, where 23% had. None was removed. | Not yet checked. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -50,6 +50,8 @@ struct Transfer {
     written_until: Offset,
     ended: VecDeque<Ended>,
     jobs: usize,
+    /// What it must leave free.
+    spare_bytes: u64,
 }
 
 struct Unwritten {
@@ -129,15 +131,18 @@ impl Store {
             written_until: log.end(),
             ended: VecDeque::new(),
             jobs: 0,
+            spare_bytes,
         };
         self.receiving.transfers.insert(id, transfer);
     }
 
     /// Ranges take nothing from the reserve, so they stay well clear of a full disk.
+    fn ranges_leave(&self, bytes: u64) -> bool {
+        self.usable_bytes() >= bytes + self.receiving.unwritten_bytes + 2 * self.limits.margin
+    }
+
     fn has_room_to_receive(&self, bytes: u64) -> bool {
-        let unwritten = self.receiving.unwritten_bytes;
-        let has_room = self.usable_bytes() >= bytes + unwritten + 2 * self.limits.margin;
-        has_room && !self.is_full() && unwritten < 4 * self.limits.backlog
+        self.ranges_leave(bytes) && !self.is_full() && self.receiving.unwritten_bytes < 4 * self.limits.backlog
     }
 
     /// Takes the next range, which must end after the last. It stops the transfer if that would not leave `spare_bytes` free.
@@ -149,6 +154,7 @@ impl Store {
         }
         let Some(transfer) = self.receiving.transfers.get_mut(&id) else { return };
         self.receiving.unwritten_bytes += bytes;
+        transfer.spare_bytes = spare_bytes;
         transfer.unwritten.push_back(Unwritten { until: range.until, bytes, is_done: false });
         transfer.unchecked.push_back(range);
         self.check_ranges(id);
@@ -216,7 +222,10 @@ impl Store {
         let (id, Receiving { transfers, stopped, .. }) = (step.transfer.partition, &mut self.receiving);
         if let Some(transfer) = transfers.get_mut(&id).filter(|it| it.first_file == step.transfer) {
             transfer.jobs -= 1;
-            if step.trouble.is_none() { self.go_on_receiving(id, step.task) } else { self.stop_receiving(id) }
+            // The disk may have filled since the ranges were taken.
+            let spare_bytes = transfer.spare_bytes;
+            let fits = !matches!(step.task, Task::Check { .. }) || self.ranges_leave(spare_bytes);
+            if step.trouble.is_none() && fits { self.go_on_receiving(id, step.task) } else { self.stop_receiving(id) }
         } else {
             stopped.iter_mut().filter(|it| it.first_file == step.transfer).for_each(|it| it.jobs -= 1);
             self.clear_stopped_transfers();

@@ -92,6 +92,7 @@ impl Step {
             Task::Check { draft, file, ranges, pieces, limits } => {
                 let checked = ranges.iter().map(|range| draft.check(range, *file, limits));
                 *pieces = checked.collect::<Result<_, _>>().map_err(Trouble::Passing)?;
+                self.free_bytes = disk.free_bytes().ok();
                 Ok(())
             }
             Task::Write(_, piece) => {

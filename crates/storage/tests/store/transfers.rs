@@ -144,3 +144,14 @@ fn ranges_end_at_damage_and_the_log_then_knows_of_it() {
     let until = ranges(&mut leader, 0).last().unwrap().until;
     assert_eq!(leader.log().damage().next(), Some(until..until + 1));
 }
+
+#[test]
+fn a_transfer_writes_nothing_to_a_disk_that_has_filled_since_it_was_measured() {
+    let (_, ranges, mut rig) = begun();
+    rig.settle();
+    let files = rig.segment_files();
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + 50_000));
+    ranges.into_iter().for_each(|range| rig.store.receive(P, range, 0));
+    rig.settle();
+    assert_eq!((rig.store.received_until(P), rig.segment_files()), (None, files));
+}
