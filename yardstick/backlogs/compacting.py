@@ -80,7 +80,7 @@ def owed(session: Session) -> Iterator[Json]:
 def erase(session: Session) -> Iterator[Json]:
     """A record expires beside a large topic, whose batches must then leave the shared files."""
     hurry = session.command(
-        session.system, "settings", "set", "erasure.deadline.ms=120000", "--bootstrap", session.address()
+        session.system, "settings", "set", "erasure.deadline.ms=1", "--bootstrap", session.address()
     )
     if session.is_kafka or subprocess.run(hurry, capture_output=True).returncode:
         yield {"erases": False}
@@ -92,7 +92,5 @@ def erase(session: Session) -> Iterator[Json]:
     with session.live_writers() as live:
         used = session.usage()
         session.java("configure", topic="tiny", config={"retention.ms": 1})
-        session.expect("the copying to begin", lambda: used()["read_mb"] > 30)
-        used, _ = session.usage(), live()
         yield {"s": session.seconds_until(lambda: not any(file.exists() for file in shared))} | used() | live()
     session.check("old")

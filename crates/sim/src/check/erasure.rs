@@ -30,9 +30,7 @@ impl World {
             store.set_date(Date::by_own_clock(now));
             store.poll(now, &mut jobs);
             if jobs.is_empty() {
-                let at = store.deadline().unwrap_or(now.at + deadline).max(now.at + ms(1) / 10);
-                now =
-                    Now { at, unix_ms: Now::default().unix_ms + (at - Now::default().at).as_millis() as i64 };
+                now = Now { at: now.at + ms(250), unix_ms: now.unix_ms + 250 };
             }
             jobs.drain(..).for_each(|job| store.handle_done(now, job.run(&disk)));
         }

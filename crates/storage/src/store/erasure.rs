@@ -20,9 +20,6 @@ use super::Store;
 use crate::journal::{SharedFile, Ticket};
 use crate::segment::{FileId, Segment};
 
-/// Between two slices of a copy, which then takes 20 MB a second from the disk.
-const LONGEST_REST: Duration = Duration::from_millis(50);
-
 pub(super) struct Erasures {
     /// Unknown after a restart until the metadata is, and nothing is erased meanwhile.
     deadline: Option<Duration>,
@@ -53,9 +50,7 @@ enum Stage {
     Waiting {
         checkpoint: u64,
     },
-    Copying {
-        rest: Duration,
-    },
+    Copying,
     /// This checkpoint frees what was copied.
     Saving {
         checkpoint: u64,
@@ -75,12 +70,6 @@ impl Erasures {
     /// The same, for a start from a checkpoint that begins now.
     pub fn since_ms_to_save(&self) -> Option<u64> {
         if let Some(Stage::Saving { .. }) = self.stage() { self.next_since_ms } else { self.since_ms() }
-    }
-
-    /// How long a copy of this segment leaves the disk to others after each slice, if it is an erasure's.
-    pub fn rest_for(&self, file: FileId) -> Option<Duration> {
-        let erasure = self.running.as_ref().filter(|erasure| erasure.tried.contains(&file))?;
-        if let Stage::Copying { rest } = erasure.stage { Some(rest) } else { None }
     }
 
     pub fn is_running(&self) -> bool {
@@ -124,9 +113,7 @@ impl Store {
                 Stage::Waiting { checkpoint } if checkpoint <= self.checkpoints.saved() => {
                     let time_left = left_of(self.wait_for(erasure).min(2 * third));
                     if time_left.is_none() {
-                        let slices = u32::try_from(self.bytes_to_copy(erasure) / self.limits.slice + 1);
-                        let rest = LONGEST_REST.min(third / 4 / slices.unwrap_or(u32::MAX));
-                        self.erasures.enter(Stage::Copying { rest });
+                        self.erasures.enter(Stage::Copying);
                     }
                     return time_left;
                 }
@@ -154,13 +141,10 @@ impl Store {
         })
     }
 
-    fn bytes_to_copy(&self, erasure: &Erasure) -> u64 {
-        // Even a tiny copy costs two files and their syncs.
-        self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval)).sum()
-    }
-
     fn wait_for(&self, erasure: &Erasure) -> Duration {
-        let bytes = self.bytes_to_copy(erasure) + self.journal.used_bytes();
+        // Even a tiny copy costs two files and their syncs.
+        let copied = self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval));
+        let bytes = copied.sum::<u64>() + self.journal.used_bytes();
         Duration::from_secs(bytes / self.limits.erased_a_second).max(self.limits.erasure_delay)
     }
 
@@ -203,8 +187,7 @@ impl Store {
 
     /// To be asked only between two passes.
     pub(super) fn next_segment_to_erase(&mut self, now: Moment) -> Option<FileId> {
-        let erasure =
-            self.erasures.running.as_ref().filter(|it| matches!(it.stage, Stage::Copying { .. }))?;
+        let erasure = self.erasures.running.as_ref().filter(|it| it.stage == Stage::Copying)?;
         let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
         let next = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
         if let Some(file) = next {

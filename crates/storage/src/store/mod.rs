@@ -372,7 +372,6 @@ impl Store {
             self.background.deadline(),
             self.upkeep_deadline(),
             self.sweep.due,
-            self.sweep.rests_until,
             self.set_aside.retry_at,
         ]);
         let reading = earliest([self.reads.deadline(), self.mending_deadline()]);

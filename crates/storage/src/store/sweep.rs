@@ -33,7 +33,6 @@ pub(super) struct Sweep {
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
     resting: Option<Box<Pass>>,
-    pub rests_until: Option<Moment>,
     /// The last pass was one that `needy` asked for.
     has_compacted: bool,
 }
@@ -134,10 +133,6 @@ impl Store {
                     Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
             }
         }
-        self.sweep.rests_until.take_if(|until| *until <= now.at || !self.sweep.needy.is_empty());
-        if self.sweep.rests_until.is_some() {
-            return None;
-        }
         let (id, mut pass) = (self.sweep.compacting?, self.sweep.resting.take()?);
         self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
         pass.spare_file.get_or_insert_with(|| self.upkeep.new_file(id));
@@ -173,8 +168,6 @@ impl Store {
         let log = self.logs.get_mut(&id).filter(|log| log.still_suits(&pass.plan));
         let outcome = match (pass.stop.take(), log) {
             (None, Some(_)) if has_room => {
-                let rest = self.erasures.rest_for(pass.plan.inputs[0].file).filter(|_| pass.plan.keeps_all);
-                self.sweep.rests_until = rest.map(|rest| now.at + rest);
                 (self.sweep.compacting, self.sweep.resting) = (Some(id), Some(pass));
                 return Ok(());
             }
