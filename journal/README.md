@@ -26,10 +26,11 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
-- [compaction](compaction.md): in slices, beside the old segments.
+- [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.
 - [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.
 - [deletion](deletion.md): the leader decides what goes, and a date that most clocks agree on.
 - [erasure](erasure.md): what is deleted leaves every file, by a deadline that costs a busy cluster little.
+- [produce-command](produce-command.md): `shoal produce` as fast as kcat.
 - [backlog-rig](backlog-rig.md): timing old data beside Kafka, with a delay between brokers.
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.

@@ -42,6 +42,11 @@ rest would have been two mechanisms.
 - **One file was wiped twice, and the other never.** At first one checkpoint wiped before the copying, and one after it. The files take turns, so an ordinary checkpoint between them spoilt that. The store's tests
   and 200 seeds passed, and 3 of the next 500 did not. Both wipes now come first, and go by name.
 
+## What it costs while it runs
+
+Three brokers on one disk erased a record beside 1 GB each in 9.7 s, for 3.3 s of processor a GB. Other writers' p99 was 54 ms meanwhile, and 20 ms before: one run of the row `erase`, on a busy machine.
+The copy is paced only by its slices, as compaction is, beside which that p99 went from 29 to 50 ms. Commit `fd8b79d0` rests between slices for as long as the deadline allows. It passed the tests of the store, but its gain was not measured, and it is reverted.
+
 ## Tests
 
 `erasure.rs` of the store searches every file for values, after random deletions, and with a power cut at every disk call. `retention.rs` of the tests on real processes uses `grep`.
