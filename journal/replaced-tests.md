@@ -846,7 +846,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | Its premise, a rebuild of over 20 s, rested on old values that compaction failed to remove. Without them it took 10 s. The log now begins with 150 batches that their producers pin. No assertion, delay or limit has changed, and it still catches `purge-overtakes-a-rebuild`. | Not yet checked. |
+| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | Its premise, a rebuild of over 20 s, rested on old values that compaction failed to remove. Without them it took 10 s. The log now begins with 150 batches that their producers pin. No assertion, delay or limit has changed, and with the first 50 of them it was seen to catch `purge-overtakes-a-rebuild`. | Not yet checked. |
 | The three unit tests of `compaction.rs` | They looked into a map that is gone. One test now runs whole passes, over large records and over many tiny ones, and checks where each slice ends. Every key is hashed, so none can take more memory. | Not yet checked. |
 
 ## One health policy
