@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, mark};
-use shoal_storage::{History, Reign};
+use shoal_storage::{Fingerprint, History, Reign};
 
 use crate::Replicas;
-use crate::fingerprints::{Fingerprint, Fingerprints};
+use crate::fingerprints::Fingerprints;
 use crate::notice::Output;
 use crate::role::Role;
 use crate::safekeeping::may_remove;
@@ -46,7 +46,7 @@ pub struct Answer {
 
 pub(crate) struct Leftover {
     since: Moment,
-    /// The end of its [pair](crate::pair), if that leader has led until the removal and has stayed. Otherwise zero.
+    /// How much of its [pair](crate::pair) may be acknowledged, if that leader has led until the removal and has stayed. Otherwise zero.
     pub paired: Offset,
     /// Known once its last committed batch has been read.
     question: Option<Question>,

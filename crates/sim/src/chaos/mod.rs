@@ -12,6 +12,7 @@ mod copied_folders;
 mod crowding;
 mod disaster;
 mod drained;
+mod forced_alone;
 mod holes;
 mod late_mount;
 mod load;
@@ -39,7 +40,7 @@ use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
-    match Dice::new(!seed).chance(0.06) {
+    match Dice::new(!seed).chance(0.09) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
         false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
@@ -161,6 +162,8 @@ async fn storm(sim: Sim) {
         drained::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.5)) {
         second_lives::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.4)) {
+        forced_alone::strike(&sim).await;
     }
 }
 

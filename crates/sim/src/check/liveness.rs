@@ -185,7 +185,10 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition.leader.is_some_and(|leader| !self.is_gone(leader, id, partition)) {
+            if partition
+                .leader
+                .is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition))
+            {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -215,6 +218,15 @@ impl World {
             || peers.all(|peer| self.is_cut_off(id, leader, peer))
     }
 
+    /// A useless leader whose only follower has restarted keeps its place while it runs. The 15 s begin when it ends.
+    fn must_stay(&self, leader: BrokerId, partition: &Partition) -> bool {
+        let followers =
+            Vec::from_iter(partition.replicas.iter().filter(|it| it.broker != leader && it.is_in_sync()));
+        matches!(followers[..], [only] if only.standing == Standing::Suspect)
+            && self.is_registered(leader)
+            && self.is_useless(leader)
+    }
+
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or
     /// will not hear of the newest metadata for longer than a failover may take.
     fn is_useless(&self, broker: BrokerId) -> bool {
@@ -236,7 +248,7 @@ impl World {
         self.is_steady(broker) && kept_out_at.is_none_or(|at| self.now - at > NEW_LEADER_WITHIN)
     }
 
-    pub(super) fn is_registered(&self, broker: BrokerId) -> bool {
+    pub(crate) fn is_registered(&self, broker: BrokerId) -> bool {
         self.process(broker)
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }
