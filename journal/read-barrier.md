@@ -35,5 +35,5 @@ One was not in the first design: a follower must remember a later epoch that it 
 
 ## What it gains
 
-Beside a follower 40 ms away, from 13 MB a second to 0.6 to 0.9 of the rate without it, when the leader is the controller. With the controller 2 ms away it was 0.56, on a busy machine. If the far broker is the controller, it can gain nothing. [Reading](../docs/reading.md#speed) has the figures. With all replicas 2 ms apart it gains only the load, which now overlaps the round trip.
+Beside a follower 40 ms away, from 13 MB a second to 0.5 to 0.9 of the rate without it, when the leader is the controller. With the controller 2 ms away it was 0.56, on a busy machine. If the far broker is the controller, it can gain nothing. [The read path](read-path.md) has the figures. With all replicas 2 ms apart it gains only the load, which now overlaps the round trip.
 One MiB for each 2 ms is 524 MB a second at best, and a stock client's own time comes on top. So one partition cannot reach 0.7 of Kafka's rate under this promise.

@@ -23,7 +23,20 @@ From the device the kernel adds about as much again, which both systems pay.
 | Connections take turns at the disk, and the broker's own readers get every second turn. | The longest wait fell from 90 s to 0.1 s, for all 16. |
 | Responses follow the client's limits, and share 128 MiB. One of 2 MiB or more is written by a socket thread. | With zones 2 ms apart, 20 partitions are now read two to four times as fast as one. Under the cap of 2 MiB, two times was the most. |
 
-[Reading](../docs/reading.md#speed) has the figures beside Kafka.
+[Reading](../docs/reading.md#speed) has the figures beside Kafka. They are of `08f3fe52`, which acknowledged in two rounds. The systems took turns, with one cluster each for a row, at one size.
+
+| Also measured there | Java | librdkafka |
+|---|--:|--:|
+| The worst of three reads in MB a second, Shoal's and then Kafka's: `replay-100` | 488; 517 | 286; 149 |
+| `behind` | 196; 313 | 270; 614 |
+| `behind-20` | 392; 194 | 906; 643 |
+| `replay-1000`, 2 GB: MB a second; CPU seconds a GB; bytes read for each served. Kafka's run was cut short. | 531; 2.03; 1.01 | 464; 2.11; 1.01 |
+| `behind-far`, 200 MB, in two clusters | 128, 145 | 217, 249 |
+| Live writers' p99, in times its usual value: `behind`, `behind-20` | 0.9, 1.0 | 0.9, 1.3 |
+| The same for `crowd`, `replay-100`, `replay-1000` | **3.1, 4.6, 4.2** | **3.1, 4.5, 6.2** |
+| `crowd`: the longest wait in seconds | 0.55 | 0.77 |
+
+On a busy machine `crowd` gave 0.57 and 0.55 s, and Kafka 0.55 and 0.57. Its last consumer reaches the end of the log, so that may be its long poll of 500 ms.
 
 `Replicas::read` is the only way in. It gives batches or `Pending`, and `Offsets` has the start, the local start, the last stable offset and the high watermark. Today the middle two equal their neighbours.
 
