@@ -50,7 +50,8 @@ async fn unfold(sim: &Sim) {
     sim.expect(ms(14_900), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
     // It also declines if a survivor knows of a later term than it is given, and their last message may have begun one.
     let term = |broker| sim.belief_of(broker).quorum.term;
-    let knows_the_term = || sim.voters().into_iter().filter(|it| left.contains(it)).all(|it| term(it) <= term(heir));
+    let knows_the_term =
+        || sim.voters().into_iter().filter(|it| left.contains(it)).all(|it| term(it) <= term(heir));
     sim.expect(secs(5), "the heir learns of the last term", knows_the_term).await;
 
     let best = left.iter().filter_map(|&broker| sim.image_of(broker)).max_by_key(|image| image.index);

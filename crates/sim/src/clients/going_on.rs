@@ -60,7 +60,8 @@ impl Sim {
     /// Says that a broker is gone, until the controller has it on record.
     pub async fn go_on_without(&self, broker: BrokerId) {
         // One that was drained is forgotten once it is down.
-        let is_forgotten = || self.image().broker(broker).is_none() && self.world().checks.order.was_drained(broker);
+        let is_forgotten =
+            || self.image().broker(broker).is_none() && self.world().checks.order.was_drained(broker);
         while self.say_gone(broker).await.is_err() && !is_forgotten() {
             if self.awaited_voters().contains(&broker) {
                 _ = self.excuse_absent_voters().await;

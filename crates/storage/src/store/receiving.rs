@@ -142,7 +142,9 @@ impl Store {
     }
 
     fn has_room_to_receive(&self, bytes: u64) -> bool {
-        self.ranges_leave(bytes) && !self.is_full() && self.receiving.unwritten_bytes < 4 * self.limits.backlog
+        self.ranges_leave(bytes)
+            && !self.is_full()
+            && self.receiving.unwritten_bytes < 4 * self.limits.backlog
     }
 
     /// Takes the next range, which must end after the last. It stops the transfer if that would not leave `spare_bytes` free.
@@ -225,7 +227,11 @@ impl Store {
             // The disk may have filled since the ranges were taken.
             let spare_bytes = transfer.spare_bytes;
             let fits = !matches!(step.task, Task::Check { .. }) || self.ranges_leave(spare_bytes);
-            if step.trouble.is_none() && fits { self.go_on_receiving(id, step.task) } else { self.stop_receiving(id) }
+            if step.trouble.is_none() && fits {
+                self.go_on_receiving(id, step.task)
+            } else {
+                self.stop_receiving(id)
+            }
         } else {
             stopped.iter_mut().filter(|it| it.first_file == step.transfer).for_each(|it| it.jobs -= 1);
             self.clear_stopped_transfers();
