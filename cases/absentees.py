@@ -23,9 +23,9 @@ def absentee_returns_with_more(cluster):
     cluster.start(3)
     if not FAULT:
         return not cluster.healthy() or lost(cluster, "t", 130)
-    if not until(30, lambda: "broker 3 held" in cluster.cli("losses").stdout):
+    if not until(30, lambda: "broker 3 held committed records" in cluster.cli("losses").stdout):
         return "ten acknowledged records are gone with no alarm"
-    (file,) = (it for it in (cluster.data(3) / "logs").glob("set-aside.*") if it.suffix in (".committed", ".uncertain"))
+    (file,) = (cluster.data(3) / "logs").glob("set-aside.*.committed")
     return (kept := file.read_bytes().count(b"later")) < 10 and f"only {kept} of the ten records are set aside"
 
 

@@ -1,4 +1,4 @@
-//! A follower and its leader, while `auto.gone.after.ms` is set and unset.
+//! A follower and its leader, while `one.round.acks.enable` is turned on and off.
 //!
 //! An acknowledgement waits until the follower has synced a high watermark above it, unless the follower has *waived* that.
 //! Its disk must at all times say how far records may have been acknowledged, or it would give some up without an alarm.

@@ -1,4 +1,4 @@
-//! What a replica knows of the last writes, which may be acknowledged before it hears that they are committed.
+//! What a replica knows of the last writes, which `one.round.acks.enable` lets be acknowledged before it hears that they are committed.
 //!
 //! - **In memory it keeps its [`Pair`].** A follower confirms a record only once its leader has said that it has synced it too.
 //!   So all that was acknowledged is known to be on two disks, and a replica that is left alone can serve it.
@@ -36,10 +36,10 @@ impl Pair {
 
 impl Context {
     /// Whether acknowledgements need not wait until this replica has synced their high watermark. They must if a leader may be
-    /// elected without an operator's word, and without this log as a candidate: under that setting, or once it is removed.
+    /// elected without an operator's word, and without this log as a candidate: under `auto.gone.after.ms`, or once it is removed.
     pub fn waives(&self, id: PartitionId) -> bool {
         let ours = self.image.partition(id).and_then(|partition| partition.replica(self.me.id));
-        self.image.settings().gone_after.is_none() && ours.is_some_and(|it| it.motion != Motion::Leaving)
+        self.image.settings().takes_one_round() && ours.is_some_and(|it| it.motion != Motion::Leaving)
     }
 
     /// Records the waiver, or ends it. Nothing beyond `acknowledged_within` can any more be acknowledged by an earlier one.

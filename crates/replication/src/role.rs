@@ -102,7 +102,8 @@ impl Replicas {
                 self.cx.store.note_short_of(frames);
             }
         }
-        let changes_waivers = self.cx.image.settings().gone_after != image.settings().gone_after;
+        let changes_waivers =
+            self.cx.image.settings().takes_one_round() != image.settings().takes_one_round();
         self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.store.set_version(image.version);

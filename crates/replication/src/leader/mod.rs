@@ -1,8 +1,8 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
 //! A write is *committed* once every copy that counts has synced it and knows that we have, and the high watermark then passes
-//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* at
-//! once, unless a copy has given no [waiver](crate::pair), and must first sync that high watermark too.
+//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* once
+//! each has synced that high watermark too, or at once if all have [waived](crate::pair) that.
 
 mod deletion;
 mod drought;

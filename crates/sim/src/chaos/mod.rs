@@ -125,6 +125,9 @@ async fn storm(sim: Sim) {
         if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
             sim.go_unattended().await;
         }
+        if sim.roll(|dice| dice.chance(0.55)) {
+            sim.take_one_round().await;
+        }
     }
     let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
@@ -140,6 +143,10 @@ async fn storm(sim: Sim) {
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
     load.disperse().await;
     sim.audit().await;
+    // What follows seldom strikes just after a write, which only matters with one round.
+    if sim.roll(|dice| dice.chance(0.4)) {
+        sim.take_one_round().await;
+    }
     if sim.roll(|dice| dice.chance(0.25)) {
         return disaster::strike(&sim).await;
     }

@@ -136,7 +136,7 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
 /// C reports from an empty disk, which says nothing of what its own disk holds.
 #[test]
 fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
-    apart(async |sim| {
+    apart_in_either_mode(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
@@ -150,9 +150,8 @@ fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
 
         sim.restore(&unmounted, Drive::BOTH);
         sim.start(C);
-        let files = || sim.image().broker(C).unwrap().set_aside.committed_files;
+        let files = || files_set_aside_unbeknown(sim, C);
         sim.expect(FAILOVER, "C sets the record aside", || files() == 1).await;
-        assert_eq!(sim.image().losses().open(), 1);
     });
 }
 

@@ -8,7 +8,7 @@ use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
 pub use shoal_sim::Way;
-use shoal_sim::{Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
 pub const A: BrokerId = BrokerId(5);
@@ -61,7 +61,7 @@ pub async fn written(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> (TopicPar
     (partition, producer)
 }
 
-/// Has the leader acknowledge one more record, which consumers can then read, and cuts its links to these followers before
+/// Has the leader commit one more record, which consumers can then read, and cuts its links to these followers before
 /// they hear of that. Returns the record's offset.
 pub async fn committed_unbeknown(
     sim: &Sim,
@@ -70,8 +70,16 @@ pub async fn committed_unbeknown(
     followers: &[BrokerId],
 ) -> Offset {
     let leader = sim.leader_of(partition).unwrap();
-    let offset = producer.write().await;
+    let offset = sim.log_of(leader, partition).unwrap().end;
+    if sim.image().settings().takes_one_round() {
+        producer.write().await;
+    } else {
+        followers.iter().for_each(|&it| sim.hang_disk(it, Drive::Logs));
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+    }
     sim.cut_one_way(&[leader], followers);
+    followers.iter().for_each(|&it| sim.repair_disk(it, Drive::Logs));
     sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
     assert!(followers.iter().all(|&it| sim.log_of(it, partition).unwrap().committed <= offset));
     offset
@@ -125,30 +133,35 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
 }
 
-/// As [`apart`], under the defaults and with two rounds for each write.
+/// As [`apart`], under the defaults and with one round for each write.
 pub fn apart_in_either_mode(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
     apart(story.clone());
+    apart_in_one_round(story);
+}
+
+pub fn apart_in_one_round(story: impl AsyncFnOnce(&Sim) + 'static) {
     apart(async move |sim| {
-        take_two_rounds(sim).await;
+        sim.take_one_round().await;
         story(sim).await;
     });
 }
 
-/// The wait is so long that nobody is given up.
-pub async fn take_two_rounds(sim: &Sim) {
-    sim.configure_cluster(&[("auto.gone.after.ms", "86400000".to_owned())]).await;
+/// Files of a record that was committed unbeknown to the broker. With one round it may have been acknowledged, which raises an alarm.
+pub fn files_set_aside_unbeknown(sim: &Sim, broker: BrokerId) -> u32 {
+    let files = sim.image().broker(broker).unwrap().set_aside.clone();
+    if sim.image().settings().takes_one_round() { files.committed_files } else { files.unconfirmed_files }
 }
 
 /// Waits until every disk knows that the last acknowledged write is committed, if they do not yet.
 pub async fn let_word_spread(sim: &Sim) {
-    if sim.image().settings().gone_after.is_none() {
+    if sim.image().settings().takes_one_round() {
         sim.sleep(WORD_SPREADS).await;
     }
 }
 
 /// How the name of the file ends, if a broker went down just as offset 1 of `t` was acknowledged. Both raise an alarm.
 pub fn last_write_set_aside(sim: &Sim) -> &'static str {
-    if sim.image().settings().gone_after.is_some() { ".t-0.1-2.committed" } else { ".t-0.1-2.uncertain" }
+    if sim.image().settings().takes_one_round() { ".t-0.1-2.uncertain" } else { ".t-0.1-2.committed" }
 }
 
 /// As [`apart`], once in each [`Way`].

@@ -115,8 +115,8 @@ fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
 fn but_no_leader_moves_when_every_disk_crawls() {
     for rounds in [1, 2] {
         script(Setup::of(3), async move |sim| {
-            if rounds == 2 {
-                take_two_rounds(sim).await;
+            if rounds == 1 {
+                sim.take_one_round().await;
             }
             let (partition, _) = written(sim, "t", &sim.brokers()).await;
             sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, ms(2500)));
@@ -131,8 +131,8 @@ fn but_no_leader_moves_when_every_disk_crawls() {
 fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
     for (rounds, slow) in [(1, &[A, B][..]), (2, &[A])] {
         apart(async move |sim| {
-            if rounds == 2 {
-                take_two_rounds(sim).await;
+            if rounds == 1 {
+                sim.take_one_round().await;
             }
             let (partition, _) = written(sim, "t", &[A, B]).await;
             sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;

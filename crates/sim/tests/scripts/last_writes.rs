@@ -1,4 +1,4 @@
-//! Faults that strike after a write is acknowledged, and before any follower or disk knows that it is committed.
+//! Faults that strike after a write is acknowledged in one round, and before any follower or disk knows that it is committed.
 
 use shoal_base::{BrokerId, Offset};
 use shoal_metadata::Standing;
@@ -20,12 +20,18 @@ async fn write_past(sim: &Sim, partition: &TopicPartition, producer: &mut Produc
 }
 
 #[test]
-fn a_write_takes_one_sync_and_two_only_under_the_setting() {
+fn a_write_takes_one_sync_only_with_the_setting_and_an_operator() {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
         [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Journal, ms(50)));
-        for (setting, syncs) in [("-1", 1), ("86400000", 2), ("-1", 1)] {
-            sim.configure_cluster(&[("auto.gone.after.ms", setting.to_owned())]).await;
+        for (is_on, wait, syncs) in
+            [(false, "-1", 2), (true, "-1", 1), (true, "86400000", 2), (true, "-1", 1), (false, "-1", 2)]
+        {
+            sim.configure_cluster(&[
+                ("one.round.acks.enable", is_on.to_string()),
+                ("auto.gone.after.ms", wait.to_owned()),
+            ])
+            .await;
             let mut waits = Vec::new();
             for _ in 0..5 {
                 sim.sleep(ms(200)).await;
@@ -43,7 +49,7 @@ fn a_write_takes_one_sync_and_two_only_under_the_setting() {
 #[test]
 fn the_survivor_of_three_serves_the_last_write() {
     for (survivor, other) in [(B, C), (C, B)] {
-        apart(async move |sim| {
+        apart_in_one_round(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let last = committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
             sim.crash(A);
@@ -61,7 +67,7 @@ fn the_survivor_of_three_serves_the_last_write() {
 #[test]
 fn a_paused_replica_does_not_lead_without_what_the_survivor_has_served() {
     for (survivor, paused) in [(B, C), (C, B)] {
-        apart(async move |sim| {
+        apart_in_one_round(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             write_past(sim, &partition, &mut producer, survivor).await;
             sim.pause(paused);
@@ -79,7 +85,7 @@ fn a_paused_replica_does_not_lead_without_what_the_survivor_has_served() {
 /// B leads in between, and has A cut the record while C is cut off.
 #[test]
 fn a_survivor_does_not_serve_a_record_whose_second_copy_was_cut() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         write_past(sim, &partition, &mut producer, C).await;
         sim.isolate(&[A, C]);
@@ -104,7 +110,7 @@ fn a_survivor_does_not_serve_a_record_whose_second_copy_was_cut() {
 #[test]
 fn a_lone_replica_that_has_restarted_serves_the_last_write_once_it_has_a_second() {
     for survivor in [A, B] {
-        apart(async move |sim| {
+        apart_in_one_round(async move |sim| {
             sim.keep_memos_of_logs();
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let last = producer.write().await;
@@ -123,7 +129,7 @@ fn a_lone_replica_that_has_restarted_serves_the_last_write_once_it_has_a_second(
 
 #[test]
 fn a_copy_that_was_dropped_at_the_last_write_leads_two_old_disks() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let old = [A, B].map(|broker| sim.copy_disks(broker));
         let last = committed_unbeknown(sim, &partition, &mut producer, &[C]).await;
@@ -139,7 +145,7 @@ fn a_copy_that_was_dropped_at_the_last_write_leads_two_old_disks() {
 
 #[test]
 fn so_does_one_of_four_beside_a_leader_that_is_gone() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         Way::Command.prepare(sim).await;
         let [.., outsider] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
@@ -155,7 +161,7 @@ fn so_does_one_of_four_beside_a_leader_that_is_gone() {
 
 #[test]
 fn a_setting_that_comes_after_the_blackout_gives_up_no_record_without_an_alarm() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         producer.write().await;
@@ -175,7 +181,7 @@ fn a_setting_that_comes_after_the_blackout_gives_up_no_record_without_an_alarm()
 
 #[test]
 fn a_reverted_leader_makes_way_for_the_follower_that_has_the_last_write() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let snapshot = sim.copy_disks(B);
         let last = producer.write().await;
@@ -194,7 +200,7 @@ fn a_reverted_leader_makes_way_for_the_follower_that_has_the_last_write() {
 #[test]
 fn and_for_one_that_has_restarted_since() {
     for replicas in [&[A, B][..], &[A, B, C]] {
-        apart(async move |sim| {
+        apart_in_one_round(async move |sim| {
             let (partition, mut producer) = written(sim, "t", replicas).await;
             let snapshot = sim.copy_disks(B);
             let last = producer.write().await;
@@ -214,7 +220,7 @@ fn and_for_one_that_has_restarted_since() {
 /// It has synced the write, and never hears that its leader has.
 #[test]
 fn a_follower_that_misses_only_its_leaders_word_is_dropped() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         sim.hang_disk(A, Drive::Logs);
@@ -242,6 +248,7 @@ async fn lose_the_leader_as_c_is_removed(sim: &Sim, partition: &TopicPartition) 
 #[test]
 fn a_move_that_ends_just_before_its_leader_dies_raises_no_alarm() {
     apart_on(Setup::of(9), async |sim| {
+        sim.take_one_round().await;
         let (arriving, (partition, mut producer)) = (BrokerId(8), written(sim, "t", &[A, B, C]).await);
         sim.hang_disk(arriving, Drive::Logs);
         sim.reassign(&partition, Some(&[A, B, arriving])).await.unwrap();
@@ -258,7 +265,7 @@ fn a_move_that_ends_just_before_its_leader_dies_raises_no_alarm() {
 /// It has had no time to end its waiver.
 #[test]
 fn a_replica_that_is_dropped_at_that_moment_does_not_call_its_log_committed() {
-    apart(async |sim| {
+    apart_in_one_round(async |sim| {
         let fourth = sim.voters()[0];
         let (partition, mut producer) = written(sim, "t", &[A, B, C, fourth]).await;
         sim.cut(&[A], &[fourth]);

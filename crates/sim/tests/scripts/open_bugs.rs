@@ -120,7 +120,6 @@ fn starved_failover_is_late() {
 #[should_panic(expected = "writes resume beside a slow leader of which nobody complains")]
 fn slow_and_lossy_leader() {
     apart(async |sim| {
-        take_two_rounds(sim).await;
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         sim.delay_jobs(A, JobKind::Journal, ms(400));
@@ -175,13 +174,10 @@ async fn revert_beside_a_full_holder(sim: &shoal_sim::Sim) {
 #[test]
 #[should_panic(expected = "the last write outlasts a reverted leader")]
 fn reverted_leader_cuts_the_last_writes() {
-    apart(revert_beside_a_full_holder);
+    apart_in_one_round(revert_beside_a_full_holder);
 }
 
 #[test]
 fn with_two_rounds_a_reverted_leader_yields_to_a_full_holder() {
-    apart(async |sim| {
-        take_two_rounds(sim).await;
-        revert_beside_a_full_holder(sim).await;
-    });
+    apart(revert_beside_a_full_holder);
 }

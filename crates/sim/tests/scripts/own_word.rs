@@ -98,7 +98,7 @@ fn a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach() {
 /// record that they lack was read so late that B does not know it to be committed.
 #[test]
 fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
-    apart(async |sim| {
+    apart_in_either_mode(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
@@ -117,11 +117,7 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
         sim.expect(FAILOVER, "a copy that lacks the record leads", is_outvoted).await;
 
         sim.heal();
-        let files = || sim.image().broker(B).unwrap().set_aside.clone();
-        sim.expect(FAILOVER, "B sets the record aside", || {
-            files().newest_committed.is_some_and(|it| it.ends_with(".uncertain"))
-        })
-        .await;
+        sim.expect(FAILOVER, "B sets the record aside", || files_set_aside_unbeknown(sim, B) == 1).await;
     });
 }
 

@@ -83,8 +83,6 @@ fn a_broker_rolled_back_to_before_it_led_does_not_follow_the_deposed_leader() {
 #[test]
 fn a_restored_log_does_not_win_on_the_epoch_of_its_last_record() {
     apart(async |sim| {
-        // Otherwise A would make way for B, which cannot tell after its restart that its record was refused.
-        take_two_rounds(sim).await;
         let (partition, mut first) = written(sim, "t", &[A, B]).await;
         let mut second = sim.producer(&partition).await;
         sim.cut(&[A], &[B]);
@@ -114,8 +112,6 @@ fn a_restored_log_does_not_win_on_the_epoch_of_its_last_record() {
 #[test]
 fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
-        // Otherwise B would have its pair pinned.
-        take_two_rounds(sim).await;
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         // More than a follower is fed in one round. A commits and serves it all, and B is never told.
