@@ -2,9 +2,9 @@
 
 **Status:** open, no time. **Kind:** A.
 
-**What is left:** A follower whose machine is put back to a snapshot with its memory may be elected before anybody notices. If its leader failed within about 30 ms of the only writes that it lacks, and no other copy of those can lead in its place,
-they leave the log with no alarm. That is so if that copy is demoted, damaged, full or behind with deletions, or has restarted and been replaced meanwhile. They are set aside as `.unconfirmed`, unless its disk is full. Take snapshots without memory, or set
-`auto.gone.after.ms` to any long wait. `open_bugs::reverted_leader_cuts_the_last_writes` is expected to fail.
+**What is left:** Only with `one.round.acks.enable`, which is off by default. A follower whose machine is put back to a snapshot with its memory may be elected before anybody notices. If its leader failed within about 30 ms of the only writes that it lacks, and no other copy of those can lead in its place,
+they leave the log with no alarm. That is so if that copy is demoted, damaged, full or behind with deletions, or has restarted and been replaced meanwhile. They are set aside as `.unconfirmed`, unless its disk is full. Take snapshots without memory, or
+leave that setting off. `open_bugs::reverted_leader_cuts_the_last_writes` is expected to fail.
 
 **Met:** in rare faults.
 

@@ -4,9 +4,13 @@
 That doubled its wait. A review of `cfeff3c` showed that the proof given there is wrong for a replica that is still running, and gave eleven rules for one round. It could not close one loss, in which two old disks
 outvote an absent one. Such disks [no longer do so by themselves](check-of-absent-replicas.md).
 
-## What the second round did, and what does it now
+**The decision.** One round is `one.round.acks.enable`, and **off by default.** It was built to be the default, and was from `e87c2677` on. But no loss that two rounds had closed may come back under the defaults, and
+[one does](bug-reverted-leader-cuts-the-last-writes.md): a script loses a record with one round that it keeps with two. The defaults keep [progress by link](progress-by-link.md) for the first round. Their second still
+takes a message, an answer and a `Commit` for each batch, and is the next thing to make cheap.
 
-| It let | Now |
+## What the second round does, and what stands in for it
+
+| It lets | With one round |
 |---|---|
 | a lone replica serve the last writes | A follower confirms only what it knows its leader to have synced too: its *pair*. Alone, it has the in-sync set changed to that pair, and the records are then committed in the ordinary sense. |
 | an outvoted copy raise an alarm | Its log says that it has *waived* the second round. It raises an alarm for what it must cut, if it outranks the winner of an election that did without it. |
@@ -57,7 +61,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 
 ## What is given up
 
-All of this concerns the writes of about the last 30 ms, and none of it holds under `auto.gone.after.ms`.
+All of this concerns the writes of about the last 30 ms, and only with the setting.
 
 - A lone replica that has restarted, or whose pair is void, does not serve them until it has a second copy. It gives a retriable error.
 - After `shoal gone`, two old disks that lack only those writes are no longer found out by another partition's log. The records are set aside with an alarm if the absentee returns.

@@ -12,14 +12,14 @@ the count that passes it. So each batch is confirmed for its own session or not 
 | The leader's own sync | It wakes no partition. A follower's confirmation always comes later, and the partition looks then. |
 | Catching up | One confirmation for each piece, in place of each batch. |
 | Decoding | The look-ahead for producers keeps what it has decoded. |
-| `Commit` in the journal | Only if no batch has carried the high watermark by the next review. |
+| `Commit` in the journal | With one round, only if no batch has carried the high watermark by the next review. |
 | The hint file | Once a second while frames have records, and by a frame that has only high watermarks. It was written by nearly every frame. |
 
 **Not done:** the high watermark by link. Each partition waits for other followers, so it would need a list of exceptions. It rides with the next batch for nothing.
 
 ## The gain
 
-In µs of the three brokers' CPU for each message, measured [as there](one-round.md#the-gain). The changes were not timed apart.
+In µs of the three brokers' CPU for each message, measured [as there](one-round.md#the-gain). The changes were not timed apart, nor with two rounds.
 
 | | Two rounds | One round | And all of the above |
 |---|--:|--:|--:|
