@@ -162,6 +162,7 @@ impl Follower {
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
             promised: log.promised(),
+            last_reign_began: log.last_reign_began(),
             last_writes: match self.pair {
                 Some(pair) if pair.matters_to(log) => log
                     .reign_at(pair.end - 1)

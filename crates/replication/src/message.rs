@@ -161,6 +161,7 @@ pub struct Position {
     /// Of its last record, and of the last that it knows to be committed.
     pub last: Option<Reign>,
     pub last_committed: Option<Reign>,
+    pub last_reign_began: Offset,
     pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
     pub end: Offset,

@@ -165,6 +165,7 @@ impl Leader {
             Shown::Nothing | Shown::Covered | Shown::Committed => false,
             Shown::Beyond(pair) if is_denied(pair) => false,
             Shown::Beyond(_) if follower.standing == Standing::Trusted => true,
+            _ if theirs.has_written_over(cx.log(self.id)) => false,
             // Its log would have outranked ours in an election, so it holds all that is committed.
             Shown::Beyond(_) | Shown::Unsure => {
                 let is_current = |it: &Lineage| {

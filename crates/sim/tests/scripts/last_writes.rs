@@ -275,3 +275,26 @@ fn a_replica_that_is_dropped_at_that_moment_does_not_call_its_log_committed() {
         assert!(file.as_ref().is_none_or(|it| it.ends_with(".uncertain")), "{file:?}");
     });
 }
+
+#[test]
+fn no_leader_makes_way_for_a_follower_that_has_written_over_a_committed_record() {
+    apart_in_one_round(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(B);
+        let last = producer.write().await;
+        sim.consumer(&partition).read_to(last + 1).await;
+        sim.reassign(&partition, Some(&[B, A])).await.unwrap();
+        sim.elect_preferred_leaders().await.unwrap();
+        sim.filter(&sim.all_but(&[B]), &[B], Cut::Udp);
+        sim.cut(&[A], &[B]);
+        sim.revert(&snapshot);
+        while sim.log_of(B, &partition).is_none_or(|log| log.end <= last) {
+            sim.timeout(ms(20), sim.scribble(&partition, 1)).await;
+            sim.sleep(ms(10)).await;
+        }
+        sim.cut_power(B);
+        sim.heal();
+        sim.settle().await;
+        sim.consumer(&partition).read_to(last + 1).await;
+    });
+}

@@ -163,6 +163,11 @@ impl Log {
         Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.reign)
     }
 
+    /// Where the reign of the last record began, at the latest.
+    pub fn last_reign_began(&self) -> Offset {
+        self.reached().last().map_or(0, |it| it.first_batch)
+    }
+
     /// The largest epoch up to `epoch` that has records, and where they end.
     pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         let held = self.held();
