@@ -12,7 +12,10 @@ def lose_one_record(cluster, keys, meanwhile=lambda: None):
     assert cluster.cli(f"topic set t {'cleanup.policy=compact' * FAULT} segment.bytes=4000000").returncode == 0
     for at in range(0, keys, 10000):
         assert cluster.cli("produce t -s :", "".join(f"{key}:{os.urandom(500).hex()}\n" for key in range(at, at + 10000))).returncode == 0
-    time.sleep(4), cluster.stop(3), time.sleep(14)
+    # Compaction has nothing to remove, so an erasure must copy the batches from the shared files into segments.
+    for words in ("settings set erasure.deadline.ms=1", "topic create scrap", "produce scrap", "topic delete scrap --yes"):
+        assert cluster.cli(words, "x\n").returncode == 0
+    time.sleep(4), cluster.cli("settings unset erasure.deadline.ms"), cluster.stop(3), time.sleep(14)
     assert put(cluster, "t", batch(b"late", b"x"))
     cluster.end(4), time.sleep(14), cluster.end(5), time.sleep(4), meanwhile(), cluster.start(3), time.sleep(10)
     assert "Forced" in cluster.cli("force-leader --yes").stdout

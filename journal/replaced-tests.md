@@ -884,6 +884,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `force-acts-on-old-risk`, `force-stops-halfway` | A killed process now finds its memo and leads again, so there was nothing to force, and both hung. Their brokers now lose the memo too. | Restored by an independent check. Nobody else has checked that. |
+| `start-over-drops-the-sound-copies` | Compaction now leaves alone what loses nothing, so the batches stayed in shared files, and there was no segment to damage. An erasure now copies them first. | Restored by an independent check. Nobody else has checked that. |
 | The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
 | The seeds' retention by size | A batch may weigh 32 bytes more if its topic has ever had a codec. | Fair, and tied to that topic. (An independent check, by reading.) |
 | The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |

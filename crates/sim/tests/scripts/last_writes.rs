@@ -255,16 +255,26 @@ fn a_move_that_ends_just_before_its_leader_dies_raises_no_alarm() {
     });
 }
 
-/// It has had no time to end its waiver.
-#[test]
-fn a_replica_that_is_dropped_at_that_moment_does_not_call_its_log_committed() {
-    apart(async |sim| {
+/// C has no time to end its waiver.
+fn drop_c_at_that_moment(judge: fn(Option<String>)) {
+    apart(async move |sim| {
         let fourth = sim.voters()[0];
         let (partition, mut producer) = written(sim, "t", &[A, B, C, fourth]).await;
         sim.cut(&[A], &[fourth]);
         write_past(sim, &partition, &mut producer, C).await;
         sim.reassign(&partition, Some(&[A, B, fourth])).await.unwrap();
-        let file = lose_the_leader_as_c_is_removed(sim, &partition).await;
-        assert!(file.as_ref().is_none_or(|it| it.ends_with(".uncertain")), "{file:?}");
+        judge(lose_the_leader_as_c_is_removed(sim, &partition).await);
     });
+}
+
+#[test]
+fn a_replica_that_is_dropped_at_that_moment_does_not_call_its_log_committed() {
+    drop_c_at_that_moment(|file| assert!(file.is_none_or(|it| it.ends_with(".uncertain"))));
+}
+
+/// A known bug: `journal/bug-uncertain-alarm-is-false.md`.
+#[test]
+#[should_panic(expected = "the alarm is false")]
+fn nor_does_it_raise_an_alarm() {
+    drop_c_at_that_moment(|file| assert_eq!(file, None, "the alarm is false"));
 }
