@@ -13,7 +13,8 @@ def lose_one_record(cluster, keys, meanwhile=lambda: None):
     for at in range(0, keys, 10000):
         assert cluster.cli("produce t -s :", "".join(f"{key}:{os.urandom(500).hex()}\n" for key in range(at, at + 10000))).returncode == 0
     # Compaction has nothing to remove, so an erasure must copy the batches from the shared files into segments.
-    for words in ("settings set erasure.deadline.ms=1", "topic create scrap", "produce scrap", "topic delete scrap --yes"):
+    place(cluster, "scrap", [4, 5, 3])
+    for words in ("settings set erasure.deadline.ms=1", "produce scrap", "topic delete scrap --yes"):
         assert cluster.cli(words, "x\n").returncode == 0
     time.sleep(4), cluster.cli("settings unset erasure.deadline.ms"), cluster.stop(3), time.sleep(14)
     assert put(cluster, "t", batch(b"late", b"x"))

@@ -1,8 +1,8 @@
 # uncertain-alarm-is-false
 
-**Status:** open. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
-**What is left:** A broker can raise a loss alarm for an `.uncertain` file of records that nobody acknowledged. That happens if it returns after `shoal gone`, an override or a take-over, also from a backup that is older than those, or if a leader dies just as a replica is taken away without a replacement. Nothing is lost.
+**What is left:** A broker can raise a loss alarm for an `.uncertain` file of records that nobody acknowledged. That happens if it returns after `shoal gone`, an override or a take-over, also from a backup that is older than those, or if a leader dies just as a replica that cannot reach it is removed. Nothing is lost.
 
 **Met:** in rare faults.
 

@@ -14,9 +14,9 @@ removal, so its cause is an inference. Two scripts of `last_writes.rs` gave the 
 | **Demand the pair only as far as the waiver reached** | A replica that is leaving has ended its waiver, so a move raises no alarm. |
 | Demand it only while the removal's epoch lasts | No false alarm at all. But a reverted leader exits when it is noticed, and its real loss would then have only an event. |
 
-A replica that is taken away with no replacement has no time to end its waiver. Its alarm can still be false, and its file is now called `.uncertain`.
+A replica that does not reach its leader cannot end its waiver. Its alarm [can still be false](bug-uncertain-alarm-is-false.md), and its file is now called `.uncertain`.
 
-**Two cases of `force-leader` hung.** [The memo had taken their fault away](replaced-tests.md#found-by-running-every-case-and-by-reading-the-differences).
+**Three cases could not run.** [The memo and the new compaction had taken their faults away](replaced-tests.md#found-by-running-every-case-and-by-reading-the-differences).
 
 ## Held
 
@@ -44,4 +44,8 @@ It also read the pairs, the progress by link, the barrier, the reads at follower
 ## Failures of other runs
 
 - **Audit 411302:** a broker whose packets were delayed by 100 ms was fenced, and so not ready for 6 s. Its peers had waited 4 s for it, while it answered HTTP within 0.1 s. The audit delays packets
-  in a Python thread, and the load average was near 190. So that thread probably fell behind, which was not measured.
+  in a Python thread, and the load average was near 190. **Audit 411604** failed in the same way, at over 100. The audit now notes how late that thread is.
+  At a load of 60, `cfeff3c` and `39159a0b` then each bore four such faults, side by side. The thread was up to 0.25 and 0.46 s late, which matched the peers' waits, and carried 141,000 and 155,000 packets. So it was probably the cause.
+- **Storm 410305** met [a false alarm](bug-uncertain-alarm-is-false.md).
+- **`nobody-demotes`** sidelined a flooded controller or replaced it, at a load of about 55. **`overload-refuses-nothing`** timed out 607 of 1,200 writes beside the whole suite, as [overdue writes do](bug-flood-refuses-writes.md).
+  With a higher priority both held, on `cfeff3c` and on `e87c2677`. The failed runs kept no logs, so that starvation was the cause is an inference.

@@ -854,7 +854,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget` | It was written for a draft in which 20 s made a cluster calm, and the controller's own pause counted. It waits for the setting, and pauses the other eight. Its count is the same. | Not yet checked. |
+| `pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget` | It was written for a draft in which 20 s made a cluster calm, and the controller's own pause counted. It waits for the setting, and pauses the other eight. Its count is the same. | As strict. (An independent check, by reading.) |
 | `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | As strict, and they now test the judging too. (An independent check, by reading.) |
 | The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | As strict. (An independent check, by reading.) |
 | `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Fair: it stays a known failure until all 16 pass. (An independent check, by reading.) |
@@ -889,6 +889,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
 | The seeds' retention by size | A batch may weigh 32 bytes more if its topic has ever had a codec. | Fair, and tied to that topic. (An independent check, by reading.) |
 | The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
+| The seeds' check of cuts | A partition counts as idle as soon as its waiting writes have committed. | A little **weaker:** it used to count as busy for a while longer. (An independent check, by reading.) |
 | The seeds' mix of faults | Some are drawn more often, to reach rare modes, and three are new. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
 ## What we learnt

@@ -255,13 +255,14 @@ fn a_move_that_ends_just_before_its_leader_dies_raises_no_alarm() {
     });
 }
 
-/// C has no time to end its waiver.
+/// C does not reach its leader, and so cannot end its waiver.
 fn drop_c_at_that_moment(judge: fn(Option<String>)) {
     apart(async move |sim| {
         let fourth = sim.voters()[0];
         let (partition, mut producer) = written(sim, "t", &[A, B, C, fourth]).await;
         sim.cut(&[A], &[fourth]);
         write_past(sim, &partition, &mut producer, C).await;
+        sim.cut(&[A], &[C]);
         sim.reassign(&partition, Some(&[A, B, fourth])).await.unwrap();
         judge(lose_the_leader_as_c_is_removed(sim, &partition).await);
     });
