@@ -264,6 +264,7 @@ fn drop_c_at_that_moment(judge: fn(Option<String>)) {
         write_past(sim, &partition, &mut producer, C).await;
         sim.cut(&[A], &[C]);
         sim.reassign(&partition, Some(&[A, B, fourth])).await.unwrap();
+        sim.allow_alarms();
         judge(lose_the_leader_as_c_is_removed(sim, &partition).await);
     });
 }
