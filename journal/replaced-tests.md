@@ -862,7 +862,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 ## Writes in one round
 
 These were changed and checked while [one round](one-round.md) was the default, so "under the defaults" now means with `one.round.acks.enable`. Two rounds are the default again, and each of these scripts runs so,
-with its old faults and no added pause. The case and the two scripts of the fourth row have their old assertions back, and those two also run with one round. With two rounds `committed_unbeknown` hangs the followers' disks. That step has not been checked independently.
+with its old faults and no added pause. The case and the two scripts of the fourth row have their old assertions back, and those two also run with one round. With two rounds `committed_unbeknown` hangs the followers' disks. An independent check read that step: under the defaults they are as strict as before one round. With it, one script now asks for the kind of file and no longer for the open alarm.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
