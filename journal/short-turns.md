@@ -81,7 +81,13 @@ We took the shortest that costs no more than before. A trickle is answered every
 One load pays for that. At 300,000 compressed records a second the disk took 308 MB a second where it took 203, and a record 11% more CPU. We take it that frames, being a quarter smaller, more often miss the 64 KB from which
 their batches are written only once.
 
-The congested beat stays, since it helped on a real network that we could not measure again. Without pairs and the second round, a write waits far fewer than its ten beats.
+The congested beat stays, since it helped on a real network that we could not measure again. Its code is unchanged.
+
+## With two rounds
+
+One round became a setting that is off, after all of the above had been tuned with it. Commit 4a493fe3 measured two rounds ([the figures](../docs/capacity.md)). A light load then waits as long as at cfeff3c, 16.3 ms, which is about seven
+beats beyond its linger. So the longer beat gives back all that removing the pairs gained there, and **we have not shown that the congested beat no longer keeps itself up.** Neither 1 ms nor a larger share than ten was tried with two rounds.
+At about the same p99, one core carries 1.3 to 1.4 times cfeff3c's rate, and two cores twice. With 3,000 producers no gain was shown.
 
 ## Not solved
 
