@@ -39,7 +39,7 @@ impl Context {
     /// elected without an operator's word, and without this log as a candidate: under that setting, or once it is removed.
     pub fn waives(&self, id: PartitionId) -> bool {
         let ours = self.image.partition(id).and_then(|partition| partition.replica(self.me.id));
-        self.image.settings().gone_after.is_none() && ours.is_some_and(|it| it.motion != Motion::Leaving)
+        false && ours.is_some_and(|it| it.motion != Motion::Leaving)
     }
 
     /// Records the waiver, or ends it. Nothing beyond `acknowledged_within` can any more be acknowledged by an earlier one.
