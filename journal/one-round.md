@@ -57,6 +57,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 - That the lineage names every occasion for the alarm. Two seeds of 500 restored a cluster, which then made a partition again in the same epoch, and an absentee cut its last writes of the first one unseen. The logs now show that. Six of another 2,000 made it again in a later epoch, so the lineage now notes where an added partition began.
 - That a follower which is cut in the epoch of its own stamp has met a reverted leader. One that is out of sync is also cut where its leader has compacted its last writes, and four seeds of 300 raised a false alarm. The leader now says which it is.
 - That such a follower may keep its pair when it takes over. Nobody has spared the other log, as the model showed, so making way for it voids all pairs.
+- That a leader could begin its waiver amid writes with nothing more. Its last save left it owing the next for good, so it refused every write as overdue, as one seed of 2,000 showed.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
 ## What is given up

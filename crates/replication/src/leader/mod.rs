@@ -333,7 +333,9 @@ impl Leader {
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
-        self.own.high_watermark.reach(saved, cx.log(self.id).committed(), cx.now.at);
+        // No further save follows a waiver.
+        let awaited = if self.waiver.is_some() { saved } else { cx.log(self.id).committed() };
+        self.own.high_watermark.reach(saved, awaited, cx.now.at);
         self.advance(cx);
     }
 
