@@ -50,3 +50,9 @@ Ten minutes of each target after those fixes found nothing, on one core each of 
 - An edit names its message or frame by number. When the protocol or a format changes, a kept input may land elsewhere
   and no longer reach its bug.
 - Not fuzzed: TLS, a port that demands a login, and the splitting of a TCP stream into frames.
+
+## A partition outgrew its 4 KB
+
+Histories, generations, pairs and fingerprints each added a little to an idle partition. One of CI's fixed variations then added 65,000 partitions, for 279 MB against the 270 allowed.
+Every slot of the table of roles, full or empty, was as large as a follower. That now lies in a box, as a leader did. The input is `findings/kafka/sixty-thousand-partitions`.
+What the further pointer costs a follower was not measured, and little room is left.

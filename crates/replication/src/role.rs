@@ -13,7 +13,7 @@ use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
     Leader(Box<Leader>),
-    Follower(Follower),
+    Follower(Box<Follower>),
     /// The log stands still, and the controller is told how far it reaches once `written` is synced.
     Leaderless {
         epoch: LeaderEpoch,
@@ -42,7 +42,7 @@ impl Role {
         let epoch = partition.epoch;
         match partition.leader {
             Some(leader) if leader == cx.me.id => Self::Leader(Box::new(Leader::new(cx, id, epoch, memory))),
-            Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader, memory.pair)),
+            Some(leader) => Self::Follower(Box::new(Follower::new(cx, id, epoch, leader, memory.pair))),
             None => {
                 cx.watched.push(id);
                 Self::Leaderless { epoch, written: cx.store.written(), asked: Asked::default(), memory }
