@@ -854,7 +854,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget` | It was written for a draft in which 20 s made a cluster calm, and the controller's own pause counted. It waits for the setting, and pauses the other eight. Its count is the same. | Not yet checked. |
+| `pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget` | It was written for a draft in which 20 s made a cluster calm, and the controller's own pause counted. It waits for the setting, and pauses the other eight. Its count is the same. | As strict. (An independent check, by reading.) |
 | `decisions/health.rs`, and `a_broker_that_is_demoted_or_late_is_given_nothing` | They handed the controller verdicts of slowness, [which are gone](one-health-policy.md). They send it reports of health, and wait out the probation. Their assertions are the same. The budget's 24 lags now go round the nine brokers, since one broker's relapses would lengthen its probation. | As strict, and they now test the judging too. (An independent check, by reading.) |
 | The world of `membership/tests/verdicts.rs` | A hung disk is no longer judged by the witnesses. The world passes its reports to a real controller, and the tests are unchanged. | As strict. (An independent check, by reading.) |
 | `nor_while_those_of_a_much_slower_one_are` | This known failure showed with some dice only. It tries 16 seeds. | Fair: it stays a known failure until all 16 pass. (An independent check, by reading.) |
@@ -862,7 +862,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 ## Writes in one round
 
 These were changed and checked while [one round](one-round.md) was the default, so "under the defaults" now means with `one.round.acks.enable`. Two rounds are the default again, and each of these scripts runs so,
-with its old faults and no added pause. The case and the two scripts of the fourth row have their old assertions back, and those two also run with one round. With two rounds `committed_unbeknown` hangs the followers' disks. That step has not been checked independently.
+with its old faults and no added pause. The case and the two scripts of the fourth row have their old assertions back, and those two also run with one round. With two rounds `committed_unbeknown` hangs the followers' disks. An independent check read that step: under the defaults they are as strict as before one round. With it, one script now asks for the kind of file and no longer for the open alarm.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -886,9 +886,11 @@ with its old faults and no added pause. The case and the two scripts of the four
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `force-acts-on-old-risk`, `force-stops-halfway` | A killed process now finds its memo and leads again, so there was nothing to force, and both hung. Their brokers now lose the memo too. | Restored by an independent check. Nobody else has checked that. |
+| `start-over-drops-the-sound-copies` | Compaction now leaves alone what loses nothing, so the batches stayed in shared files, and there was no segment to damage. An erasure now copies them first. | Restored by an independent check. Nobody else has checked that. |
 | The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
 | The seeds' retention by size | A batch may weigh 32 bytes more if its topic has ever had a codec. | Fair, and tied to that topic. (An independent check, by reading.) |
 | The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
+| The seeds' check of cuts | A partition counts as idle as soon as its waiting writes have committed. | A little **weaker:** it used to count as busy for a while longer. (An independent check, by reading.) |
 | The seeds' mix of faults | Some are drawn more often, to reach rare modes, and three are new. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
 ## Fresh seeds after one round, the read barrier and transfers
