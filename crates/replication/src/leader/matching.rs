@@ -91,7 +91,10 @@ impl Position {
     /// Whether its last leader began a reign amid this log's committed records, as only a reverted machine does.
     pub(super) fn has_written_over(&self, log: &Log) -> bool {
         self.last_reign_began < log.committed()
-            && self.last.zip(log.reign_at(log.committed() - 1)).is_some_and(|(its, ours)| ours.epoch < its.epoch)
+            && self
+                .last
+                .zip(log.reign_at(log.committed() - 1))
+                .is_some_and(|(its, ours)| ours.epoch < its.epoch)
     }
 
     /// Whether it holds committed records that this log is known never to have had.
