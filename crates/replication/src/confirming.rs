@@ -4,7 +4,7 @@ use shoal_base::BrokerId;
 
 use crate::Replicas;
 use crate::link::BadFrame;
-use crate::link::confirmations::Point;
+use crate::link::confirmations::{Pairing, Point};
 use crate::role::Role;
 
 impl Replicas {
@@ -13,9 +13,9 @@ impl Replicas {
         let synced = self.cx.store.synced();
         for peer in self.cx.links.peers() {
             let leader = peer.who;
-            peer.confirm(synced, |point| match self.roles.get_mut(&point.session.partition) {
-                Some(Role::Follower(follower)) => follower.pair_with(leader, point),
-                _ => false,
+            peer.confirm(synced, |point, is_on_both| match self.roles.get_mut(&point.session.partition) {
+                Some(Role::Follower(follower)) => follower.pair_with(leader, point, is_on_both),
+                _ => Pairing::Declined,
             });
         }
     }

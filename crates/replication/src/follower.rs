@@ -6,7 +6,7 @@ use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
-use crate::link::confirmations::Point;
+use crate::link::confirmations::{Pairing, Point};
 use crate::message::{Compaction, FromFollower, FromLeader, LastWrites, Message, Position, Session};
 use crate::pair::Pair;
 use crate::replacing::become_outdated;
@@ -350,13 +350,16 @@ impl Follower {
         true
     }
 
-    /// Both disks have the point. Returns whether its session is still open.
-    pub fn pair_with(&mut self, leader: Sender, Point { session, end }: Point) -> bool {
-        let is_open = self.is_in(leader.id, session) && self.has_begun();
-        if is_open {
-            self.pair = Some(Pair { epoch: session.epoch, end, with: leader.id, run: leader.incarnation });
+    /// Our disk has the point.
+    pub fn pair_with(&mut self, leader: Sender, Point { session, end }: Point, is_on_both: bool) -> Pairing {
+        if !(self.is_in(leader.id, session) && self.has_begun()) {
+            return Pairing::Declined;
+        } else if self.waives && !is_on_both {
+            return Pairing::Waits;
         }
-        is_open
+        let pair = Pair { epoch: session.epoch, end, with: leader.id, run: leader.incarnation };
+        self.pair = is_on_both.then_some(pair);
+        Pairing::Confirmed
     }
 }
 

@@ -149,7 +149,13 @@ impl Replicas {
                         follower.tell_readers_of_commit(cx);
                     }
                 }
-                Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
+                Message::ToLeader(session, said) => {
+                    if let FromFollower::Waived = said {
+                        let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
+                        link.into_iter().for_each(|link| link.awaited.has_waivers = true);
+                    }
+                    self.pass_to_leader(from, session, said)
+                }
                 Message::AnyNews { round, index } => self.answer_question(from, round, index),
                 Message::News(news) => self.handle_news(from, news),
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {

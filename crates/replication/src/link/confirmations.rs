@@ -3,7 +3,7 @@
 //! Both ends number the points that a leader wants confirmed: the end of each new batch, and a few more. The leader says up to
 //! which number its own disk has them, and the follower answers with two: how far it has synced, by which its lateness is
 //! judged, and how far it has [paired](crate::pair), which is what writes wait for. Before that it names any point that it
-//! does not confirm.
+//! does not confirm. A session without a waiver needs no pair, and confirms what it has synced.
 
 use std::collections::VecDeque;
 
@@ -18,6 +18,13 @@ use crate::message::{Message, Session};
 pub struct Point {
     pub session: Session,
     pub end: Offset,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pairing {
+    Confirmed,
+    Declined,
+    Waits,
 }
 
 /// How many of a link's points our own disk has.
@@ -53,6 +60,8 @@ pub struct Awaited {
     synced: u64,
     /// So many have been handed out as synced.
     reviewed: u64,
+    /// Until the follower has given a waiver, it needs no word of our disk.
+    pub has_waivers: bool,
     ours: OnDisk,
 }
 
@@ -67,7 +76,7 @@ impl Awaited {
 
     /// What to tell the follower of our own disk.
     pub fn news(&mut self, written: Ticket, synced: Ticket) -> Option<Message> {
-        self.ours.note_written(written, self.count());
+        self.ours.note_written(written, if self.has_waivers { self.count() } else { 0 });
         self.ours.note_synced(synced).then_some(Message::Synced(self.ours.synced))
     }
 
@@ -77,7 +86,7 @@ impl Awaited {
     }
 
     pub fn hear(&mut self, synced: u64, paired: u64) -> Result<(), BadFrame> {
-        if synced > self.count() || paired > synced.min(self.ours.synced) {
+        if synced > self.count() || paired > synced {
             return Err(BadFrame::Protocol("more is confirmed than was sent"));
         }
         self.synced = synced;
@@ -122,15 +131,20 @@ impl Owed {
         self.ours.note_written(ticket, self.count);
     }
 
-    /// The caller must pair or decline each, before it sends the [news](Self::news).
-    pub fn take_paired(&mut self, synced: Ticket) -> impl Iterator<Item = (u64, Point)> {
+    /// Offers `settle` the synced points in order, with their numbers and whether the leader has them, until it keeps one waiting.
+    pub fn settle(&mut self, synced: Ticket, mut settle: impl FnMut(u64, Point, bool) -> bool) {
         self.ours.note_synced(synced);
-        let paired = self.ours.synced.min(self.theirs);
-        std::iter::from_fn(move || self.points.pop_front_if(|(number, _)| *number < paired))
+        let (ours, theirs) = (self.ours.synced, self.theirs);
+        while self
+            .points
+            .pop_front_if(|&mut (it, point)| it < ours && settle(it, point, it < theirs))
+            .is_some()
+        {}
     }
 
     pub fn news(&mut self) -> Option<Message> {
-        let (synced, paired) = (self.ours.synced, self.ours.synced.min(self.theirs));
+        let synced = self.ours.synced;
+        let paired = self.points.front().map_or(synced, |&(waiting, _)| waiting.min(synced));
         let is_news = std::mem::replace(&mut self.told, (synced, paired)) != (synced, paired);
         is_news.then_some(Message::Confirmed { synced, paired })
     }

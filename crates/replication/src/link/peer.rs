@@ -11,7 +11,7 @@ use shoal_storage::Ticket;
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
-use super::confirmations::{Awaited, Owed, Point};
+use super::confirmations::{Awaited, Owed, Pairing, Point};
 use super::{FrameWriter, LinkId};
 use crate::Output;
 use crate::message::{FromFollower, FromLeader, Message, Session};
@@ -172,13 +172,17 @@ impl Peer {
         }
     }
 
-    /// `pair` says whether the point's session is still open.
-    pub fn confirm(&mut self, synced: Ticket, mut pair: impl FnMut(Point) -> bool) {
+    /// `pair` is told whether the peer has synced the point too.
+    pub fn confirm(&mut self, synced: Ticket, mut pair: impl FnMut(Point, bool) -> Pairing) {
         let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
-        for (number, _) in owed.take_paired(synced).filter(|&(_, point)| !pair(point)) {
-            mark!("replication: a session ends between a batch and its confirmation");
-            outbox.message(&Message::Declined(number));
-        }
+        owed.settle(synced, |number, point, is_on_both| {
+            let pairing = pair(point, is_on_both);
+            if pairing == Pairing::Declined {
+                mark!("replication: a session ends between a batch and its confirmation");
+                outbox.message(&Message::Declined(number));
+            }
+            pairing != Pairing::Waits
+        });
         owed.news().into_iter().for_each(|news| outbox.message(&news));
     }
 
