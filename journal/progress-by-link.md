@@ -15,6 +15,8 @@ the count that passes it. So each batch is confirmed for its own session or not 
 | `Commit` in the journal | With one round, only if no batch has carried the high watermark by the next review. |
 | The hint file | Once a second while frames have records, and by a frame that has only high watermarks. It was written by nearly every frame. |
 
+With two rounds the leader's count cost a third answer for each write, and that same script failed again. So it is sent only on a link whose follower has given a waiver.
+
 **Not done:** the high watermark by link. Each partition waits for other followers, so it would need a list of exceptions. It rides with the next batch for nothing.
 
 ## The gain
