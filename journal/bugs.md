@@ -163,11 +163,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](bug-two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (9)
+## There was no time for these (10)
 
 - **Lost data:** [reverted-leader-cuts-the-last-writes](bug-reverted-leader-cuts-the-last-writes.md).
 - **Wrong answers:** [uncertain-alarm-is-false](bug-uncertain-alarm-is-false.md).
-- **Crashes and hangs:** [no-controller-unexplained](bug-no-controller-unexplained.md).
+- **Crashes and hangs:** [full-follower-takes-the-overhang](bug-full-follower-takes-the-overhang.md),
+  [no-controller-unexplained](bug-no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
   [locked-status-after-blackout](bug-locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](bug-newcomer-waits-behind-a-flood.md),
