@@ -58,6 +58,7 @@ The search for the first and the last ran out of time. A fourth, that a pin void
 - That a follower which is cut in the epoch of its own stamp has met a reverted leader. One that is out of sync is also cut where its leader has compacted its last writes, and four seeds of 300 raised a false alarm. The leader now says which it is.
 - That such a follower may keep its pair when it takes over. Nobody has spared the other log, as the model showed, so making way for it voids all pairs.
 - That a leader could begin its waiver amid writes with nothing more. Its last save left it owing the next for good, so it refused every write as overdue, as one seed of 2,000 showed.
+- That a longer log of the same reign holds all of ours. A reverted leader had written other batches there, and was made way for (seed 167 of `45fc9c13`). The batches are now compared first.
 - That it need heed only the trusted among the running. The model found a suspect that confirms a write, and is then cut.
 
 ## What is given up

@@ -169,11 +169,26 @@ impl Leader {
 
     /// Returns `false` while our own batches load.
     pub(super) fn go_on_matching(&mut self, cx: &mut Context, with: BrokerId) -> bool {
-        let id = self.id;
+        let (id, inherited_end) = (self.id, self.committed_within.1);
         let Some(follower) = self.follower(with) else { return true };
         let Some(mut matching) = follower.matching.take_if(|it| it.shown.is_some()) else { return true };
         let (session, theirs) = (matching.session, matching.theirs);
         match matching.go_on(cx, id, follower.counts()) {
+            finding @ (Finding::Alike | Finding::DifferFrom(_) | Finding::Unproven(_))
+                if theirs.has_parted_from(cx.log(id)) =>
+            {
+                let is_rewritten =
+                    |offset| offset < inherited_end && cx.log(id).reign_at(offset) == theirs.last;
+                let rewritten_from = if let Finding::DifferFrom(at) = finding {
+                    Some(at).filter(|&it| is_rewritten(it))
+                } else {
+                    None
+                };
+                if rewritten_from.is_some() {
+                    follower.shown = Shown::Nothing;
+                }
+                self.part_with(cx, with, session, theirs, rewritten_from, false);
+            }
             Finding::Alike => self.begin_session(cx, with, session, theirs),
             finding @ (Finding::DifferFrom(offset) | Finding::Unproven(offset)) => {
                 mark!("replication: a follower's batch is not found at the leader");

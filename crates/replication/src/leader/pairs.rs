@@ -91,6 +91,18 @@ impl Leader {
         self.asked = Asked::default();
     }
 
+    /// If it would on the strength of that log's length, the batches must be compared first. A reverted machine may have
+    /// written others at our offsets.
+    pub(super) fn would_make_way_for(&self, cx: &Context, broker: BrokerId, theirs: Position) -> bool {
+        let mut unproven =
+            self.followers.iter().filter(|it| it.shown == Shown::Unsure || it.standing != Standing::Trusted);
+        unproven.any(|it| {
+            it.broker == broker
+                && self.may_hold_acknowledged(cx, it, theirs)
+                && self.could_succeed(cx, it, theirs)
+        })
+    }
+
     /// Tells those followers to cut their logs that need wait no longer.
     pub(super) fn release_cuts(&mut self, cx: &mut Context) {
         for at in 0..self.followers.len() {

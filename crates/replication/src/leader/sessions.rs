@@ -61,7 +61,7 @@ impl Leader {
             FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
             FromFollower::Follow(position, shown) => {
                 follower.open_at(session, position, log);
-                if position.has_parted_from(log) {
+                if position.has_parted_from(log) && !self.would_make_way_for(cx, from, position) {
                     self.part_with(cx, from, session, position, None, position.stamp == Some(self.epoch));
                 } else {
                     self.begin_matching(cx, from, session, position);
