@@ -40,3 +40,8 @@ contact's or a registered broker's (`quorum/src/site.rs`). A broker that has mov
 A copy whose `--join` names the real cluster is a broker that was moved there, and joins. Until a drill has fenced the brokers that were not restored, it tells its clients their real addresses.
 
 **Tests that changed.** `voters_whose_files_were_all_copied_go_on_together_and_are_then_doubted_no_more`, the tests of old formats' folders and the bench's test of a lost write start from copies, and now run `adopt --moved`. They demand the same as before.
+
+## What the join list cost
+
+Three addresses added 26 bytes to every message. That took ordinary ones past the 256 bytes that a starved voter of the simulator reads for nothing, and
+`a_new_controller_is_not_deposed_while_it_works_through_the_loss_of_the_last` failed with 7 of 12 other dice. With digests of four bytes it failed with none of 12.

@@ -16,8 +16,8 @@ use crate::{Config, Message};
 /// Where a broker's join list leads. It goes with all that the broker sends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Site {
-    /// The first of the list.
-    seeds: [Option<SocketAddr>; 3],
+    /// The [digests](digest) of the first of the list, which take half the bytes of their addresses.
+    seeds: [[u8; 4]; 3],
     /// The first member that this run has heard, unless that is one of those. A list may name it by an address that
     /// nobody else knows, such as a load balancer's, or only further down.
     introducer: Option<SocketAddr>,
@@ -39,7 +39,8 @@ impl Site {
             Body::Founded { dialed, .. } => Some(Call::AnsweredAt(dialed)),
             _ => None,
         });
-        Self { seeds, introducer: introducer.filter(|_| !seeds.contains(&introducer)), call }
+        let introducer = introducer.filter(|_| !seeds.contains(&introducer));
+        Self { seeds: seeds.map(digest), introducer, call }
     }
 
     /// Whether its sender belongs with the broker that has this `config`, `state` and `contacts`.
@@ -61,7 +62,13 @@ impl Site {
             state.iter().flat_map(|it| it.image.brokers()).map(|it| &it.registration.peer_address);
         let mut ours = config.join.iter().chain([&config.me.address]).chain(contacts).chain(registered);
         ours.any(|&address| {
-            address == from.address || self.seeds.contains(&Some(address)) || self.introducer == Some(address)
+            let is_seed = self.seeds.contains(&digest(Some(address)));
+            address == from.address || is_seed || self.introducer == Some(address)
         })
     }
+}
+
+/// No two IPv4 addresses with the same port have the same one.
+fn digest(address: Option<SocketAddr>) -> [u8; 4] {
+    shoal_base::crc32c(&shoal_base::encode(&address)).to_be_bytes()
 }
