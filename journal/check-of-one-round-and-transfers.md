@@ -1,7 +1,7 @@
 # An independent check of one round, transfers, reads at followers, erasure and health
 
 The storm harms one rack at a time, and seldom within milliseconds of an acknowledgement. Its logs are too short for a transfer. So this check wrote
-[`storm/pairs` and `storm/rebuilds`](../storm/README.md#pairs-and-rebuilds). All runs were on 32 cores at a load average of 50 to 190.
+[`storm/pairs` and `storm/rebuilds`](../storm/README.md#pairs-and-rebuilds). All runs were on 32 cores at a load average of 50 to 190, and most while one round was the default.
 
 ## Found
 
