@@ -888,10 +888,6 @@ with its old faults and no added pause. The case and the two scripts of the four
 | `force-acts-on-old-risk`, `force-stops-halfway` | A killed process now finds its memo and leads again, so there was nothing to force, and both hung. Their brokers now lose the memo too. | Restored by an independent check. Nobody else has checked that. |
 | `start-over-drops-the-sound-copies` | Compaction now leaves alone what loses nothing, so the batches stayed in shared files, and there was no segment to damage. An erasure now copies them first. | Restored by an independent check. Nobody else has checked that. |
 | The seeds' producer | It bore a retriable word of a gap from a reverted run. It now bears one from any broker that has ever forgotten, once any machine was reverted. | **Wider** than it was, for the rest of such a seed. It hides no loss and no duplicate. (An independent check, by reading.) |
-| The seeds' retention by size | A batch may weigh 32 bytes more if its topic has ever had a codec. | Fair, and tied to that topic. (An independent check, by reading.) |
-| The seeds' audit of retention | It also sets the clocks where only half of the voters' are wrong, if enough have ever been. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
-| The seeds' check of cuts | A partition counts as idle as soon as its waiting writes have committed. | A little **weaker:** it used to count as busy for a while longer. (An independent check, by reading.) |
-| The seeds' mix of faults | Some are drawn more often, to reach rare modes, and three are new. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
 ## Fresh seeds after one round, the read barrier and transfers
 
@@ -899,14 +895,14 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The seeds' audit of retention | It set the clocks right if two were still wrong and the date was lost. Of two brokers, one wrong clock is enough (140004797). It now asks that enough were wrong once, and that half of the voters' still are. | Not yet checked. |
-| The ledger's `retention.bytes` | It weighed a batch as sent, and a topic's codec can make a tiny one larger. In a topic that has had a codec, each batch may weigh 32 bytes more. | Not yet checked. |
-| The seeds' 15 s, with two copies | A useless leader was already excused while its only follower was a suspect. When it was killed after 14 s, the check left 1 s for a wait of 3 (140011813). The 15 s now begin when that excuse ends. | Not yet checked. |
-| The seeds' 15 s, where large packets are lost | A link counted as hung for 3.5 s after its last retry, though a new one had carried all waiting writes (140016101, and by its description 505849). A spell now ends when all that waited has committed. | Not yet checked. **Weaker:** a partition that stalls again and again, each time for under 15 s, now passes. |
-| The seeds' upgrades | A run of the old binary exited just after healing, and nothing started the new one (620). It is now started, if the installed binary can serve. | Not yet checked. |
-| The seeds' `shoal gone` | The absentee had been drained, and was forgotten before the operator spoke (140023324). That now ends the operator's tries. | Not yet checked. |
-| The seeds' take-over | The heir was given its own term, and another survivor was in the next (140022761). It declined, as documented. The story now allows the heir 5 s to learn that term first. | Not yet checked. |
-| The seeds' mix of faults | Three lingering faults and a story are new, and others have more weight, so that rare marks are reached. A third of the storms have a lingering fault, where 23% had. None was removed. | Not yet checked. |
+| The seeds' audit of retention | It set the clocks right if two were still wrong and the date was lost. Of two brokers, one wrong clock is enough (140004797). It now asks that enough were wrong once, and that half of the voters' still are. | A little **wider.** It excuses a late deletion, and never an early one. (An independent check, by reading.) |
+| The ledger's `retention.bytes` | It weighed a batch as sent, and a topic's codec can make a tiny one larger. In a topic that has had a codec, each batch may weigh 32 bytes more. | Fair, and tied to that topic. (An independent check, by reading.) |
+| The seeds' 15 s, with two copies | A useless leader was already excused while its only follower was a suspect. When it was killed after 14 s, the check left 1 s for a wait of 3 (140011813). The 15 s now begin when that excuse ends. | **Weaker:** such an outage may now last 15 s longer. The excuse is tied to a known bug. (An independent check, by reading.) |
+| The seeds' 15 s, where large packets are lost | A link counted as hung for 3.5 s after its last retry, though a new one had carried all waiting writes (140016101, and by its description 505849). A spell now ends when all that waited has committed. | **Weaker:** a partition that stalls again and again, each time for under 15 s, now passes. (An independent check, by reading.) |
+| The seeds' upgrades | A run of the old binary exited just after healing, and nothing started the new one (620). It is now started, if the installed binary can serve. | Fair. (An independent check, by reading.) |
+| The seeds' `shoal gone` | The absentee had been drained, and was forgotten before the operator spoke (140023324). That now ends the operator's tries. | Fair, and tied to that drain. (An independent check, by reading.) |
+| The seeds' take-over | The heir was given its own term, and another survivor was in the next (140022761). It declined, as documented. The story now allows the heir 5 s to learn that term first. | A little **weaker:** it avoids a refusal that an operator can meet. (An independent check, by reading.) |
+| The seeds' mix of faults | Three lingering faults and a story are new, and others have more weight, so that rare marks are reached. A third of the storms have a lingering fault, where 23% had. None was removed. | None is gone, but every seed now tells another story. (An independent check, by reading.) |
 
 ## What we learnt
 
