@@ -163,7 +163,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](bug-two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (10)
+## There was no time for these (11)
 
 - **Lost data:** [reverted-leader-cuts-the-last-writes](bug-reverted-leader-cuts-the-last-writes.md).
 - **Wrong answers:** [uncertain-alarm-is-false](bug-uncertain-alarm-is-false.md).
@@ -171,8 +171,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-controller-unexplained](bug-no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
-  [locked-status-after-blackout](bug-locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](bug-newcomer-waits-behind-a-flood.md),
-  [other-clients-wait](bug-other-clients-wait.md).
+  [locked-status-after-blackout](bug-locked-status-after-blackout.md), [narrow-link-is-found-late](bug-narrow-link-is-found-late.md),
+  [newcomer-waits-behind-a-flood](bug-newcomer-waits-behind-a-flood.md), [other-clients-wait](bug-other-clients-wait.md).
 
 ## Limits that no broker can lift (9)
 
