@@ -178,7 +178,8 @@ fn a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power() {
         // Each copy in turn is made anew, so that in the end no other is left to read.
         sleep(Duration::from_secs(8));
         for broker in cluster.everyone() {
-            cluster.kill(&[broker]);
+            // A copy that is back before it has left the in-sync set may catch up without a transfer.
+            cluster.assert_failover(&[broker], crate::limits::FAILOVER, Cluster::kill);
             cluster.disk(broker).wipe();
             cluster.start(&[broker]);
             cluster.await_count(&[broker], "shoal_transferred_bytes_total");
