@@ -149,6 +149,25 @@ These failed at `eaaf552`, or at the commit that is named. The seeds about tombs
 | 45004921 at `0272723` | All three clocks were behind, by two hours or more, so the brokers rightly refused the clients' timestamps. Healing has since left too few clocks behind for that. `cleanup::healing_leaves_clocks_by_which_any_two_brokers_take_writes` fails without that rule. |
 | 22019406 at `a1e97be` | A removed replica keeps its log for 10 s before it sets records aside, and the check looked after 9 s and called them destroyed. It now waits for such logs to go, and fails if they take over 12 s. |
 
+## While six changes met
+
+One round, the health policy, erasure, the read barrier, transfers and pacing were merged within an hour, and 42,000 fresh seeds ran beside that. Each of these faults of the system has a test that was seen to fail without its fix.
+
+| Seed | The cause, and the fix |
+|---|---|
+| 140012482 | A new copy's first batch began before its log's start. Only a log that had records noted a deletion, so the deleted ones in that batch were never erased. That append now notes one. |
+| 140017523 | A reverted leader ended its own epoch before a record that had been read. That answer now waits at the read barrier, as a claim of absence. Our first guess was that only the claim was wrong. The script showed that a leader with nothing uncommitted skipped the barrier altogether. The answer now costs a round trip, which was not measured. |
+| 140023421 | A transfer went by free space that was measured before the disk shrank, and filled it. The job that checks ranges now measures it again, before any is written. |
+| 140030050 | With one round, a leader made way for a restarted follower that had been reverted, had led, and had written over a committed record. A follower now says where its last reign began. That was not the whole kind: CI's seed 167 at `7a33e5e6` still found a trusted copy that lacked a record. |
+
+Four seeds at `685f3be7` lost the last write of a partition that a restored cluster added again, which `49ab71f8` mended. Seven faults of the checks and stories are in
+[replaced tests](replaced-tests.md#fresh-seeds-after-one-round-the-read-barrier-and-transfers), and what is not mended is in [rare-seeds-stall](bug-rare-seeds-stall.md).
+
+**Marks.** That of a forced leader which serves its log alone was reached by 2 of 5,000 seeds, and by none of CI's. It has a story of its own now. More lingering faults and other weights raised the rest.
+At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all others to 20 or more.
+
+**Speed.** The profile is flat, but for about 11% in the allocator, so the simulator now uses the brokers'. The machine was too busy to measure the gain. A profile-guided build was begun and not finished.
+
 ## The sweeps
 
 Each was stopped when a fix made it out of date, and one that was stopped at an unknown point is given as far as it is known to have run. The aim of 100,000 seeds on the
@@ -189,3 +208,13 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `4cce615` | 122000000..122005000 | None |
 | Three working trees after `4cce615` | 5,400 in all | 7311999, which fails at `4cce615` too, and [looks like a fault of the check](bug-rare-seeds-stall.md#later-sweeps). One of CI's own seeds found [a stamp that was early](bug-slow-answers-stamp-early.md). |
 | `e9dfa46` | 130000000..130005000 | None |
+| `8f9ff149`, `ba431657` and working trees after it | 140000000..140010500 | 140004797, a fault of the check |
+| `685f3be7` | 140010500..140013500 | 140010835, 140011123, 140011543 and 140011801, a partition that was added again; 140011813, a fault of the check; 140012482 |
+| `4a44e41d` | 140013500..140015500 | None |
+| `4c9f75a5` | 140015500..140018500 | 140016101, a fault of the check; 140017523 |
+| `facf6a93` | 140018500..140021000 | None |
+| A working tree after `95bcf77b` | 140021000..140026500 | 140022761 and 140023324, faults of stories; 140023421 |
+| `b1f27779`, and a working tree after it | 140026500..140032500 | 140030050; 140031641, which is not mended |
+| `841c94fa` | 140032500..140035000 | 140032838, 140033488 and 140033541: writes were never acknowledged. They pass at `933e8487`, probably by `19e9811f`. |
+| A working tree, and `933e8487` | 140035000..140037000 | None |
+| `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [none of them traced](bug-rare-seeds-stall.md#three-seeds-at-e89a9c4e). The aim of 100,000 seeds without a loss is not met. |
