@@ -100,3 +100,20 @@ In `machine-loss`, partitions that were led elsewhere waited at most 103 ms, aga
 
 Three of the nine stops in `rolling` held some writes for 280 to 630 ms. They were those of brokers 5, 6 and 7, which have no vote. The tree that spreads the log leaves a stopped broker out, and did so already
 for the entry of its own handover. So it heard of that only by chance, and kept its clients waiting. Its parent now pushes that entry too, and in the simulator it hears within 30 ms.
+
+## With default settings
+
+One round is now off by default, so we timed `933e8487` in turn with cfeff3c, three times each on a quiet 32-core machine. Both ran under the newer yardstick: `yardstick/yardstick run rack-loss-stock BINARY --warmup 15`.
+The later fix to followers' confirmations, in `e89a9c4e`, was not timed.
+
+| `rack-loss-stock` | cfeff3c | `933e8487` | Ratio of medians | Goal |
+|---|--:|--:|--:|---|
+| p99 | 57.8, 36.0, 32.6 ms | 44.4, 39.5, 39.5 ms | 1.10 | 0.4: **missed** |
+| Longest wait | 630, 463, 450 ms | 563, 444, 426 ms | 0.96 | 0.7: **missed** |
+| Until all copies are in sync again | 6.0, 4.5, 4.3 s | 3.8, 3.3, 3.3 s | 0.74 | |
+| The median broker's peak memory | 141, 143, 141 MB | 159, 171, 170 MB | 1.21 | |
+
+Both waits differ less between the builds than between cfeff3c's own runs, so these runs show no gain in either, and the single pair above is no evidence of one.
+During the first turn, which was the worst for both, the cores waited longest for the virtual machine's host. The load kept its own cores 78 to 85% busy.
+
+One `blackout` of `933e8487`, with the power off for 3 s, had a p99 of 3,854 ms and a longest wait of 5,018 ms. All seven runs exited with 0, with no failed write and no violation.
