@@ -163,9 +163,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](bug-two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (11)
+## There was no time for these (12)
 
-- **Lost data:** [reverted-leader-cuts-the-last-writes](bug-reverted-leader-cuts-the-last-writes.md).
+- **Lost data:** [reverted-leader-cuts-the-last-writes](bug-reverted-leader-cuts-the-last-writes.md),
+  [three-seeds-lose-records](bug-three-seeds-lose-records.md).
 - **Wrong answers:** [uncertain-alarm-is-false](bug-uncertain-alarm-is-false.md).
 - **Crashes and hangs:** [full-follower-takes-the-overhang](bug-full-follower-takes-the-overhang.md),
   [no-controller-unexplained](bug-no-controller-unexplained.md).
