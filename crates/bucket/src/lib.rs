@@ -1,0 +1,128 @@
+//! An object store, opened from one URL: S3, Google Cloud Storage, Azure, or a folder.
+//!
+//! Every call blocks, and many threads may call at once. Keys are relative to the URL, and their parts are separated by `/`.
+//! An error of the kind [`io::ErrorKind::NotFound`] is the store's own word. Any other says nothing of what it holds.
+
+mod open;
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::runtime::{self, Runtime};
+
+/// How long a call may take, and how fast its bytes must move beyond that.
+const PATIENCE: Duration = Duration::from_secs(20);
+const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
+/// What one entry of a listing, or one deletion, counts for.
+const ENTRY_BYTES: u64 = 1 << 10;
+
+/// It drives the connections, while the threads that call gather and check the bytes.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4).min(4));
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name("bucket").enable_all();
+    builder.build().expect("the system allows another thread")
+});
+
+#[derive(Clone)]
+pub struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    /// The clouds list keys in order, and a folder does not.
+    lists_in_order: bool,
+    url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    pub key: String,
+    pub bytes: u64,
+}
+
+impl Bucket {
+    /// The object is durable once this returns, and never seen in part.
+    pub fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        wait(bytes.len() as u64, self.store.put(&path(key)?, bytes.into())).map(drop)
+    }
+
+    pub fn get(&self, key: &str) -> io::Result<Bytes> {
+        let found = wait(0, self.store.get(&path(key)?))?;
+        wait(found.meta.size, found.bytes())
+    }
+
+    /// It gives less if the object ends within the range, and fails if it ends before.
+    pub fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        wait(range.end.saturating_sub(range.start), self.store.get_range(&path(key)?, range))
+    }
+
+    /// The first keys in this folder, at any depth, that sort after `after`. They are in order, and fewer than `most`
+    /// only if there are no more.
+    pub fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<Entry>> {
+        let (folder, after) = (path(folder)?, path(after)?);
+        let mut listing = match after.is_root() {
+            true => self.store.list(Some(&folder)),
+            false => self.store.list_with_offset(Some(&folder), &after),
+        };
+        let mut entries = Vec::new();
+        while !(self.lists_in_order && entries.len() == most)
+            && let Some(found) = wait(0, listing.try_next())?
+        {
+            entries.push(Entry { key: found.location.into(), bytes: found.size });
+        }
+        if self.lists_in_order && !entries.is_sorted() {
+            return Err(io::Error::other("the store does not list its keys in order"));
+        }
+        entries.sort_unstable();
+        entries.truncate(most);
+        Ok(entries)
+    }
+
+    /// A key that is not there is no error.
+    pub fn delete(&self, keys: &[String]) -> io::Result<()> {
+        let paths = keys.iter().map(|key| path(key)).collect::<io::Result<Vec<_>>>()?;
+        let outcomes = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let is_absent = |it: &_| matches!(it, Err(object_store::Error::NotFound { .. }));
+        let outcomes = outcomes.filter(|it| std::future::ready(!is_absent(it)));
+        wait(keys.len() as u64 * ENTRY_BYTES, outcomes.try_collect::<Vec<_>>()).map(drop)
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.url)
+    }
+}
+
+impl fmt::Debug for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Bucket({self})")
+    }
+}
+
+fn path(key: &str) -> io::Result<Path> {
+    Path::parse(key).map_err(io::Error::other)
+}
+
+fn wait<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+    let limit = PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND);
+    match RUNTIME.block_on(async { tokio::time::timeout(limit, call).await }) {
+        Ok(outcome) => outcome.map_err(in_words),
+        Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {} s", limit.as_secs()))),
+    }
+}
+
+/// The innermost cause says what is wrong. The layers around it repeat the key, and count the retries.
+fn in_words(error: object_store::Error) -> io::Error {
+    let kind = match error {
+        object_store::Error::NotFound { .. } => io::ErrorKind::NotFound,
+        _ => io::ErrorKind::Other,
+    };
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    let words = causes.last().expect("it has a first").to_string();
+    io::Error::new(kind, Vec::from_iter(words.split_whitespace()).join(" "))
+}
