@@ -2,7 +2,7 @@
 
 ## The problem
 
-After a blackout, two restarted copies waited 5 s for the third, and then elected one of themselves. If both disks were snapshots, [they outvoted the only copy](bug-two-old-disks-outvote.md) of acknowledged records.
+After a blackout, two restarted copies waited 5 s for the third, and then elected one of themselves. If both disks were snapshots, [they outvoted the only copy](bugs/two-old-disks-outvote.md) of acknowledged records.
 Three kinds of evidence had narrowed that to snapshots of the last 21 s, or of the metadata too. No evidence can close it, since two sound copies beside a dead broker see the same as two old copies beside a late one.
 
 So one of two promises must give way. We had kept the 15 s, and tried waiting twice, only to take it back because scripts then found no leader. That was the wrong choice: a wait can be ended by a person, and a loss cannot be undone.

@@ -1,7 +1,7 @@
 # Restarted voters never outvote an absent one
 
 A restarted voter used to count towards a majority plus one, which allows for one old disk. For more there were guesses: a wait of 3 s for the missing voter, one place for an
-empty or a copied disk, brokers that bore witness, and a roll call. Each narrowed [metadata-goes-back](bug-metadata-goes-back.md) and [old-voters-come-back](bug-old-voters-come-back.md), and none closed them.
+empty or a copied disk, brokers that bore witness, and a roll call. Each narrowed [metadata-goes-back](bugs/metadata-goes-back.md) and [old-voters-come-back](bugs/old-voters-come-back.md), and none closed them.
 
 ## The rule
 
@@ -75,7 +75,7 @@ It no longer assumes one forgetful disk at a time. It assumes only that some dis
 \* Only with `--ignored`. Some were counted before the last two corrections below. Three voters with two rollbacks, two campaigns and two entries were stopped at 9 GB, and five with three rollbacks after four minutes, both without a finding.
 The real code is run through all 81 fates of four disks of five, each its own, old or empty.
 
-- We guessed that unanimity would make [musters](bug-lingering-candidate.md) needless. Without them three voters elect two leaders in one term, in seven steps.
+- We guessed that unanimity would make [musters](bugs/lingering-candidate.md) needless. Without them three voters elect two leaders in one term, in seven steps.
 - Two counter-examples were the model's own faults. A voter that had only heard of a term counted as remembering its election. And a leader could vote against its own unsynced entry without crashing.
 
 ## Tests that changed

@@ -44,7 +44,7 @@ have its disk. The price is that one wiped disk and one dead broker now stop a p
 too. One forgetful disk would be safe there, but a blank disk is the best hint we get that there may be a second.
 
 A single copy does not wait. Waiting would be safer for an unmounted disk, but whoever chose one copy has chosen
-availability, and a replaced disk would need an operator for every partition. It went on, with an alarm, [until that lost records](bug-single-copy-unmounted.md).
+availability, and a replaced disk would need an operator for every partition. It went on, with an alarm, [until that lost records](bugs/single-copy-unmounted.md).
 
 Two reports also wait up to a second for a third member that is up. Before, two old disks beat a good one whenever their
 reports happened to arrive first.

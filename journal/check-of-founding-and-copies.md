@@ -7,7 +7,7 @@ and a group's consumer, with every acknowledged record looked for at its offset.
 
 | Finding | Now |
 |---|---|
-| A new broker never joined if its `--join` reached a member by a second address, or only by its fourth entry. `cfeff3c` took both in. | [Fixed](bug-newcomer-is-taken-for-a-copy.md). |
+| A new broker never joined if its `--join` reached a member by a second address, or only by its fourth entry. `cfeff3c` took both in. | [Fixed](bugs/newcomer-is-taken-for-a-copy.md). |
 | `shoal adopt`, given only brokers without a vote, ended with 0 and said that none waits. The cluster had no controller. | It ends with 0 only once a broker has a controller or an original vote. The case `adopt-asks-no-voter` failed before. |
 | A listener could advertise `0.0.0.0`, or port 0. | The broker refuses to start. |
 | An upgrade from `cfeff3c` while a broker is dead leaves its partitions without a leader, since that version keeps no memo of its logs. The status names `shoal gone`, which ends the wait. | The runbook and the changelog say so. |

@@ -1,7 +1,7 @@
 # An independent check of one round, transfers, reads at followers, erasure and health
 
 The storm harms one rack at a time, and seldom within milliseconds of an acknowledgement. Its logs are too short for a transfer. So this check wrote
-[`storm/pairs` and `storm/rebuilds`](../storm/README.md#pairs-and-rebuilds). All runs were on 32 cores at a load average of 50 to 190, and most while one round was the default.
+[`storm/pairs` and `storm/rebuilds`](../lab/storm/README.md#pairs-and-rebuilds). All runs were on 32 cores at a load average of 50 to 190, and most while one round was the default.
 
 ## Found
 
@@ -14,7 +14,7 @@ removal, so its cause is an inference. Two scripts of `last_writes.rs` gave the 
 | **Demand the pair only as far as the waiver reached** | A replica that is leaving has ended its waiver, so a move raises no alarm. |
 | Demand it only while the removal's epoch lasts | No false alarm at all. But a reverted leader exits when it is noticed, and its real loss would then have only an event. |
 
-A replica that does not reach its leader cannot end its waiver. Its alarm [can still be false](bug-uncertain-alarm-is-false.md), and its file is now called `.uncertain`.
+A replica that does not reach its leader cannot end its waiver. Its alarm [can still be false](bugs/uncertain-alarm-is-false.md), and its file is now called `.uncertain`.
 
 **Three cases could not run.** [The memo and the new compaction had taken their faults away](replaced-tests.md#found-by-running-every-case-and-by-reading-the-differences).
 
@@ -46,6 +46,6 @@ It also read the pairs, the progress by link, the barrier, the reads at follower
 - **Audit 411302:** a broker whose packets were delayed by 100 ms was fenced, and so not ready for 6 s. Its peers had waited 4 s for it, while it answered HTTP within 0.1 s. The audit delays packets
   in a Python thread, and the load average was near 190. **Audit 411604** failed in the same way, at over 100. The audit now notes how late that thread is.
   At a load of 60, `cfeff3c` and `39159a0b` then each bore four such faults, side by side. The thread was up to 0.25 and 0.46 s late, which matched the peers' waits, and carried 141,000 and 155,000 packets. In audit 413301, which passed at a load of 140, it was 1.6 s late. So it was probably the cause.
-- **Storm 410305** met [a false alarm](bug-uncertain-alarm-is-false.md).
-- **`nobody-demotes`** sidelined a flooded controller or replaced it, at a load of about 55. **`overload-refuses-nothing`** timed out 607 of 1,200 writes beside the whole suite, as [overdue writes do](bug-flood-refuses-writes.md).
+- **Storm 410305** met [a false alarm](bugs/uncertain-alarm-is-false.md).
+- **`nobody-demotes`** sidelined a flooded controller or replaced it, at a load of about 55. **`overload-refuses-nothing`** timed out 607 of 1,200 writes beside the whole suite, as [overdue writes do](bugs/flood-refuses-writes.md).
   With a higher priority both held, on `cfeff3c` and on `e87c2677`. The failed runs kept no logs, so that starvation was the cause is an inference.

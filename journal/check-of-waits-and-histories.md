@@ -11,7 +11,7 @@ We took it back. Real control messages travel on connections that end with their
 The advice that [an earlier check](check-of-absent-replicas.md#found) faulted is mended in two places, with no test: the status no longer says to start missing brokers if none is missing, and `shoal drain` names `shoal gone`.
 
 **A librdkafka consumer hung** in 3 of 19 clusters of two brokers that were rebooted in turn within seconds, and in none of 8 with three. The records were in the log. Both debug logs end as the client retires a broker's thread with a question about an epoch open.
-That fits [its known deadlock](bug-librdkafka-deadlock.md), but we took no stacks.
+That fits [its known deadlock](bugs/librdkafka-deadlock.md), but we took no stacks.
 
 ## No operator was needed
 

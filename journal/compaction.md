@@ -51,5 +51,5 @@ Markers of transactions replace nothing and are not replaced. Aborted batches wi
 ## A leader that owes a pass
 
 Its readers waited for the whole pass, 19 s with 3 million keys. Serving them through a filter would need the tombstones first, and so a reading of all that is new: half the wait, for a second way to read.
-Giving the tombstones a new life instead would change [the protocol](bug-compacted-value-returns.md), and fails once any are purged. So the controller now gives such a replica no leadership that another could take, and its pass begins after 50 ms and ahead of others.
+Giving the tombstones a new life instead would change [the protocol](bugs/compacted-value-returns.md), and fails once any are purged. So the controller now gives such a replica no leadership that another could take, and its pass begins after 50 ms and ahead of others.
 With 3 million keys, the quicker pass alone left a wait of 2.2 to 2.8 s. With the controller's rule, leadership returns after 4.3 s and a reader waits 0.02 s. **If no other replica can lead, readers still wait for the pass.**

@@ -21,7 +21,7 @@ The first draft told any voter that still waited. Had that one been cut off from
 Two more mistakes were ours. The simulator found that a packet which an original had sent before the restore freed a copy, so only what is addressed to the present run counts. And we had exempted a disk whose machine
 remembers later decisions, meaning rolled-back devices. That is also every restore without a reboot, as the runbook's test showed.
 
-**Cost.** Moving every voter's folder at once needs a command, also for a cluster of one. `shoal up` runs it, and takes copies for backups. A device that is rolled back has no new files, and [cannot be told from a power cut](bug-rollback-unseen.md).
+**Cost.** Moving every voter's folder at once needs a command, also for a cluster of one. `shoal up` runs it, and takes copies for backups. A device that is rolled back has no new files, and [cannot be told from a power cut](bugs/rollback-unseen.md).
 
 ## A copy beside the original
 
@@ -34,7 +34,7 @@ remembers later decisions, meaning rolled-back devices. That is also every resto
 
 Every message between control threads carries the first three addresses that its sender's `--join` resolves to. A broker hears a sender whose address it knows, or whose list names an address that it knows: its own, a seed's, a
 contact's or a registered broker's (`quorum/src/site.rs`). A broker that has moved passes by its list, and pods that all move pass by sharing one. A copy with a list of its own passes neither test, and gets no answer. The cluster never calls it, so it learns nothing either.
-[A list that leads to a member by another address](bug-newcomer-is-taken-for-a-copy.md) passes too. Links between data threads already demand a registered run.
+[A list that leads to a member by another address](bugs/newcomer-is-taken-for-a-copy.md) passes too. Links between data threads already demand a registered run.
 
 **Cost.** 24 bytes a message with IPv4, by arithmetic, and one look-up. A broker that changes its address while its `--join` names only brokers that are gone is not heard, and the others' logs say so.
 A copy whose `--join` names the real cluster is a broker that was moved there, and joins. Until a drill has fenced the brokers that were not restored, it tells its clients their real addresses.

@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-Each [bug's entry](bugs.md) tells its own cost in waits, availability and format. This is their sum under the yardstick's `rack-loss-stock`, with all other work since `a6a1108`.
+Each [bug's entry](bugs/README.md) tells its own cost in waits, availability and format. This is their sum under the yardstick's `rack-loss-stock`, with all other work since `a6a1108`.
 The two commits took turns on a quiet machine with 32 cores, each with its own yardstick:
 
 ```
@@ -36,7 +36,7 @@ The same command with `--give-up 170` ran three more workloads, three times each
 
 ## Two rounds for a write
 
-Since `51b49a6`, a write is acknowledged only after [a second round of syncs](bug-lone-replica-hides-the-tail.md), and reads need [a lease](bug-expired-records-return.md). These runs were not in turn with those above, but on the same kind of machine.
+Since `51b49a6`, a write is acknowledged only after [a second round of syncs](bugs/lone-replica-hides-the-tail.md), and reads need [a lease](bugs/expired-records-return.md). These runs were not in turn with those above, but on the same kind of machine.
 No run had a failed write or a violation, and no leader moved.
 
 | | | `51b49a6` | `228b258` |
@@ -63,7 +63,7 @@ These runs did take turns. The host was short of CPU during the last two of `8dc
 
 ## After the rule for droughts
 
-A leader now [resigns if its writes stay overdue](bug-slow-and-lossy-leader.md), so the calm workloads were run again, three times each at `0b536c85`, and not in turn with another commit. No leader moved, no write failed, and in `hiccups` no copy left an in-sync set.
+A leader now [resigns if its writes stay overdue](bugs/slow-and-lossy-leader.md), so the calm workloads were run again, three times each at `0b536c85`, and not in turn with another commit. No leader moved, no write failed, and in `hiccups` no copy left an in-sync set.
 
 | | The writes' median, in ms | The writes' p99, in ms | CPU a message, in µs |
 |---|--:|--:|--:|
@@ -79,7 +79,7 @@ The evidence against a lagging broker is now renewed, so they were run once more
 
 ## After the lease lost its term
 
-Every fetch that finds records waiting now [has its leader confirmed](bug-lease-outlasts-a-suspension.md), which slows a consumer that is behind beside a far or dead follower. In a cluster that is well, three runs of each commit in turn show no difference.
+Every fetch that finds records waiting now [has its leader confirmed](bugs/lease-outlasts-a-suspension.md), which slows a consumer that is behind beside a far or dead follower. In a cluster that is well, three runs of each commit in turn show no difference.
 No leader moved, no write failed, and no copy left an in-sync set. The host was somewhat short of CPU, above all in the first run. `stalls` was not run.
 
 | | | `4cce615` | `4764f56` |

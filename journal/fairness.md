@@ -79,7 +79,7 @@ So the second kind of flood is not solved. Its producers were also refused 2,500
 
 Kafka answers at once, says how long to pause, and stops reading the connection for that long. Java's client pauses, but librdkafka
 sends on, and its requests then time out unread. Here a pause is at most an eighth of the time-out that the request itself names. The debt
-stays with the user or client id, and if it passes half that time-out, writes are refused with an error that clients retry. (They are [now held back instead](bug-quota-refuses-writes.md).) A fetch
+stays with the user or client id, and if it passes half that time-out, writes are refused with an error that clients retry. (They are [now held back instead](bugs/quota-refuses-writes.md).) A fetch
 waits out the debt, or is answered without records.
 
 With quotas of 400 kB a second for writing and 200 for reading, set by Kafka's tool, and time-outs of 1 s, Java got 405 and 200, and

@@ -6,8 +6,8 @@ Every broker has the same command line on every start, and two clusters must nev
 
 **The problem.** At first the broker at the lowest join address founded by itself, after listening for a second (five if the list had names), and once every
 address had answered that it knew of no cluster. Members kept calling the join addresses, so wiped seeds usually heard of their cluster in time. But
-an empty seed sees the same at a first start as after a wipe behind a cut, so each timer only moved the fault: [wiped-seeds-found-again](bug-wiped-seeds-found-again.md),
-[seed-is-replaced](bug-seed-is-replaced.md). The plainest form needs no cut at all. Three seeds that boot before their disks are mounted founded an empty cluster, and called it Healthy
+an empty seed sees the same at a first start as after a wipe behind a cut, so each timer only moved the fault: [wiped-seeds-found-again](bugs/wiped-seeds-found-again.md),
+[seed-is-replaced](bugs/seed-is-replaced.md). The plainest form needs no cut at all. Three seeds that boot before their disks are mounted founded an empty cluster, and called it Healthy
 (the case `seeds-wait-for-init`). We had called this impossible to fix, because we read the brief as forbidding any step but the start. It only forbids a separate service.
 
 | Option | |
@@ -27,7 +27,7 @@ Gone are both listening times, the age limit of an answer, and the ten seconds f
 
 **A broker without `--join`** still founds by itself, whenever its folder is empty. If others could join it, wiping it would found a second cluster, so it now takes nobody in, and tells them why.
 One that already knows other brokers goes on as before. We did not extend this to a `--join` that names only its own broker: a single seed is an ordinary way to begin, and it waits for the command like any other. What that leaves is
-[a limit](bug-lone-voter-forks.md).
+[a limit](bugs/lone-voter-forks.md).
 
 **Cost.** One command, and one restart of a cluster of one that is to grow. A list with names is founded up to 5 s sooner.
 

@@ -111,7 +111,7 @@ leave the disk almost 92.5% full and a batch is over an eightieth of the disk. T
 the [known limit](starved-voters.md#voters-whose-every-turn-is-late) of starved voters. But here it was the only one, its heartbeats came in time, and three voters that were well watched a dead leader for 15 s.
 Every voter already collects the reports. One whose own jury has found a live broker dead for 6 s, under one controller, now counts that controller as lost. The 6 s are twice the silence that a new controller is
 allowed for a large decision, and with the 3 s of the long wait they leave 6 s for the election. The rule causes elections by itself and has not run on real machines, so it is
-**off unless `starved.controller.replacement.enable` is set,** as it is in four seeds of five. The setting [has since gone](bug-starved-controller.md), and the rule always holds.
+**off unless `starved.controller.replacement.enable` is set,** as it is in four seeds of five. The setting [has since gone](bugs/starved-controller.md), and the rule always holds.
 
 | Option | Why not |
 |---|---|
@@ -137,14 +137,14 @@ These failed at `eaaf552`, or at the commit that is named. The seeds about tombs
 
 | Seeds | The cause |
 |---|---|
-| 78067319, 78094306, 78039099 and 78053579 | [Three faults of the system, and one of a check](bug-rare-seeds-stall.md). |
-| 78017661 | [A reassignment brought back a demoted leader](bug-demoted-leader-comes-back.md). |
-| 78064033, 78072337 and 78088217 | [The check for a spinning thread](bug-spin-after-a-flood.md). |
-| 78009469 and 91021478 | [A known bug](bug-full-restart-hides-the-tail.md), which is not fixed, on a disk that its excuse did not cover. |
+| 78067319, 78094306, 78039099 and 78053579 | [Three faults of the system, and one of a check](bugs/rare-seeds-stall.md). |
+| 78017661 | [A reassignment brought back a demoted leader](bugs/demoted-leader-comes-back.md). |
+| 78064033, 78072337 and 78088217 | [The check for a spinning thread](bugs/spin-after-a-flood.md). |
+| 78009469 and 91021478 | [A known bug](bugs/full-restart-hides-the-tail.md), which is not fixed, on a disk that its excuse did not cover. |
 | 91032761 | The story's own writes set off moves for load, and it then lowered their rate to 20 KB a second and gave them 90 s. Left alone they ended after 126 s. It now lets them end before it lowers the rate. The controller went on beginning such moves for 100 s after the load had gone. |
-| 92003643 and 95001393, in working trees | [Two waits that added up](bug-two-waits-add-up.md). |
-| 93001456, in a working tree | [Damage that was not read again](bug-damage-not-read-again.md). |
-| 94001417, in a working tree | [The late pulse of a former controller barred a take-over](bug-former-controller-bars-take-over.md). |
+| 92003643 and 95001393, in working trees | [Two waits that added up](bugs/two-waits-add-up.md). |
+| 93001456, in a working tree | [Damage that was not read again](bugs/damage-not-read-again.md). |
+| 94001417, in a working tree | [The late pulse of a former controller barred a take-over](bugs/former-controller-bars-take-over.md). |
 | 95002924, in a working tree | A take-over was declined, since the other survivor was in a later term than the one that the story had read at the heir. The refusal names that term. Why it had begun was not traced, and nothing was changed. |
 | 45004921 at `0272723` | All three clocks were behind, by two hours or more, so the brokers rightly refused the clients' timestamps. Healing has since left too few clocks behind for that. `cleanup::healing_leaves_clocks_by_which_any_two_brokers_take_writes` fails without that rule. |
 | 22019406 at `a1e97be` | A removed replica keeps its log for 10 s before it sets records aside, and the check looked after 9 s and called them destroyed. It now waits for such logs to go, and fails if they take over 12 s. |
@@ -161,7 +161,7 @@ One round, the health policy, erasure, the read barrier, transfers and pacing we
 | 140030050 | With one round, a leader made way for a restarted follower that had been reverted, had led, and had written over a committed record. A follower now says where its last reign began. That was not the whole kind: CI's seed 167 at `7a33e5e6` still found a trusted copy that lacked a record. |
 
 Four seeds at `685f3be7` lost the last write of a partition that a restored cluster added again, which `49ab71f8` mended. Seven faults of the checks and stories are in
-[replaced tests](replaced-tests.md#fresh-seeds-after-one-round-the-read-barrier-and-transfers), and what is not mended is in [rare-seeds-stall](bug-rare-seeds-stall.md).
+[replaced tests](replaced-tests.md#fresh-seeds-after-one-round-the-read-barrier-and-transfers), and what is not mended is in [rare-seeds-stall](bugs/rare-seeds-stall.md).
 
 **Marks.** That of a forced leader which serves its log alone was reached by 2 of 5,000 seeds, and by none of CI's. It has a story of its own now. More lingering faults and other weights raised the rest.
 At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all others to 20 or more.
@@ -188,25 +188,25 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | With the lone voter's roll call | From 14000000, stopped between 10,000 and 20,000 seeds | None |
 | `419010f` | 20000000..20078000 | 20018693, 20021210, 20028757 and 20036876, [explained above](#after-seven-more) |
 | `06c5daa` | 21000000..21020000 | 21001178 and 21007003, a fault of the check |
-| The same brokers, with that check replaced | 22000000..22020000 | **22001574, 22004795, 22011089 and 22019406,** of which the first and third were [a voter unseated too soon](bug-stop-during-change-of-voters.md), and the second [a move that ended too soon](bug-move-ends-below-minimum.md). The last is a check that looks a second too early, and is left as it is |
-| `5f19665` | 31000000..31012000 | [31003883](bug-damaged-leader-yields-in-vain.md) and [31008981](bug-take-over-declined.md), neither mended |
+| The same brokers, with that check replaced | 22000000..22020000 | **22001574, 22004795, 22011089 and 22019406,** of which the first and third were [a voter unseated too soon](bugs/stop-during-change-of-voters.md), and the second [a move that ended too soon](bugs/move-ends-below-minimum.md). The last is a check that looks a second too early, and is left as it is |
+| `5f19665` | 31000000..31012000 | [31003883](bugs/damaged-leader-yields-in-vain.md) and [31008981](bugs/take-over-declined.md), neither mended |
 | `51b49a6` | 41000000..41015000 | 41010934: a broker does not start while it can neither read a segment's damaged end nor therefore set it aside |
 | A working tree, with two rounds of syncs | From 43000000, stopped after at least 2,400 seeds | Four, all in the new story of rotting disks |
 | `179ee74` | 0..2000 | 50: after a take-over, a new voter never answered. With slightly other dice, 1449 had a take-over declined for a controller of 22 s before. |
-| `0272723` | From 45000000, stopped between 4,900 and 10,000 seeds | 45000366, [a start that went back](bug-expired-records-return.md); 45000436, [an election without end](bug-repeated-damage-voids-election.md); and 45004921, which is not mended. There a story stops one broker of three while another's clock is two hours behind, so no majority of clocks agrees, and it waits for writes that are refused for their timestamps. |
-| `cc560b7` | 77000000..77015000 | 77007623, [a promise that was not written down](bug-compacted-value-returns.md), which is mended |
-| `806633e` | 78000000..78030000 | Four, none of them mended. 78023879 is [a tombstone that went early](bug-tombstone-goes-within-the-lag.md). 78017661 is [a demoted leader that keeps its partition](bug-demoted-leader-keeps-it.md). 78009469 looks like [a restart on full disks](bug-full-restart-hides-the-tail.md). In 78019261 the check of tombstones asks too much: a leader served a value whose tombstone later values had replaced, and a reader goes on to those. That check is unchanged. |
-| `806633e` | 78030000..78100000 | Eleven, none of them mended. 78031588 looks like 78019261. Three are [a thread that spins](bug-spin-after-a-flood.md), and four are [stalls and an address](bug-rare-seeds-stall.md). 78071396, 78077536 and 78093025 raise [an alarm though nothing was lost](bug-false-loss-alarms.md), and were not traced. So 15 of 100,000 seeds fail. |
-| `eaaf552` | 91000000..91037500 | Four. 91003366 is [a timestamp that stood still](bug-timestamps-stand-still.md), and 91036501 [a false alarm](bug-false-loss-alarms.md). 91021478 and 91032761 are [explained above](#the-rest-of-100000). |
+| `0272723` | From 45000000, stopped between 4,900 and 10,000 seeds | 45000366, [a start that went back](bugs/expired-records-return.md); 45000436, [an election without end](bugs/repeated-damage-voids-election.md); and 45004921, which is not mended. There a story stops one broker of three while another's clock is two hours behind, so no majority of clocks agrees, and it waits for writes that are refused for their timestamps. |
+| `cc560b7` | 77000000..77015000 | 77007623, [a promise that was not written down](bugs/compacted-value-returns.md), which is mended |
+| `806633e` | 78000000..78030000 | Four, none of them mended. 78023879 is [a tombstone that went early](bugs/tombstone-goes-within-the-lag.md). 78017661 is [a demoted leader that keeps its partition](bugs/demoted-leader-keeps-it.md). 78009469 looks like [a restart on full disks](bugs/full-restart-hides-the-tail.md). In 78019261 the check of tombstones asks too much: a leader served a value whose tombstone later values had replaced, and a reader goes on to those. That check is unchanged. |
+| `806633e` | 78030000..78100000 | Eleven, none of them mended. 78031588 looks like 78019261. Three are [a thread that spins](bugs/spin-after-a-flood.md), and four are [stalls and an address](bugs/rare-seeds-stall.md). 78071396, 78077536 and 78093025 raise [an alarm though nothing was lost](bugs/false-loss-alarms.md), and were not traced. So 15 of 100,000 seeds fail. |
+| `eaaf552` | 91000000..91037500 | Four. 91003366 is [a timestamp that stood still](bugs/timestamps-stand-still.md), and 91036501 [a false alarm](bugs/false-loss-alarms.md). 91021478 and 91032761 are [explained above](#the-rest-of-100000). |
 | Four working trees after `eaaf552`, with other changes merged in between | About 20,000 in all, from 92000000, 93000000, 94000000 and 95000000 | Five: 92003643, 93001456, 94001417, 95001393 and 95002924, [listed above](#the-rest-of-100000). No sweep of 100,000 has passed. |
-| `d8360cb` | 96000000..96027500 | 96003083, [an old disk that forgot its promise](bug-old-disk-forgets-its-promise.md), which is mended |
-| `7c0a39f4` | 97000000..97022500 | Six. Four were [a hung disk that counted as no stall](bug-metadata-goes-back.md#witnesses), which is mended. 97002915 has [since been mended, and 97015435 has not](bug-rare-seeds-stall.md#later-sweeps). |
-| `0b536c85` | 98000000..98065000 | Two, both mended since: 98009818 is [an election that waits twice](bug-election-waits-twice.md), and 98021578 [a late registration](bug-rare-seeds-stall.md). |
-| `d6bdc8e` | From 110000000, stopped before 2,000 seeds | 110000703, [a fault of the check](bug-rare-seeds-stall.md#later-sweeps) |
+| `d8360cb` | 96000000..96027500 | 96003083, [an old disk that forgot its promise](bugs/old-disk-forgets-its-promise.md), which is mended |
+| `7c0a39f4` | 97000000..97022500 | Six. Four were [a hung disk that counted as no stall](bugs/metadata-goes-back.md#witnesses), which is mended. 97002915 has [since been mended, and 97015435 has not](bugs/rare-seeds-stall.md#later-sweeps). |
+| `0b536c85` | 98000000..98065000 | Two, both mended since: 98009818 is [an election that waits twice](bugs/election-waits-twice.md), and 98021578 [a late registration](bugs/rare-seeds-stall.md). |
+| `d6bdc8e` | From 110000000, stopped before 2,000 seeds | 110000703, [a fault of the check](bugs/rare-seeds-stall.md#later-sweeps) |
 | `43b6a15` | 120000000..120027500 | None |
 | `5be5a9b` | 121000000..121010000 | None |
 | `4cce615` | 122000000..122005000 | None |
-| Three working trees after `4cce615` | 5,400 in all | 7311999, which fails at `4cce615` too, and [looks like a fault of the check](bug-rare-seeds-stall.md#later-sweeps). One of CI's own seeds found [a stamp that was early](bug-slow-answers-stamp-early.md). |
+| Three working trees after `4cce615` | 5,400 in all | 7311999, which fails at `4cce615` too, and [looks like a fault of the check](bugs/rare-seeds-stall.md#later-sweeps). One of CI's own seeds found [a stamp that was early](bugs/slow-answers-stamp-early.md). |
 | `e9dfa46` | 130000000..130005000 | None |
 | `8f9ff149`, `ba431657` and working trees after it | 140000000..140010500 | 140004797, a fault of the check |
 | `685f3be7` | 140010500..140013500 | 140010835, 140011123, 140011543 and 140011801, a partition that was added again; 140011813, a fault of the check; 140012482 |
@@ -217,4 +217,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `b1f27779`, and a working tree after it | 140026500..140032500 | 140030050; 140031641, which is not mended |
 | `841c94fa` | 140032500..140035000 | 140032838, 140033488 and 140033541: writes were never acknowledged. They pass at `933e8487`, probably by `19e9811f`. |
 | A working tree, and `933e8487` | 140035000..140037000 | None |
-| `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [none of them traced](bug-rare-seeds-stall.md#three-seeds-at-e89a9c4e). The aim of 100,000 seeds without a loss is not met. |
+| `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [none of them traced](bugs/rare-seeds-stall.md#three-seeds-at-e89a9c4e). The aim of 100,000 seeds without a loss is not met. |

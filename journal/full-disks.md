@@ -78,7 +78,7 @@ They were killed and restarted twice, with the disks filled again each time.
 
 - A file system that copies on write or compresses (btrfs, ZFS) may not honour a reserve, and we have tested only ext4. Without one, a
   full voter says that it waits for free space, and somebody must make a few megabytes.
-- A reserve gives [only three inodes](bug-full-cluster-stays-full.md).
+- A reserve gives [only three inodes](bugs/full-cluster-stays-full.md).
 - A program that takes every freed byte at once can win the race for some of the reserve, and takes what a deletion frees. Stop it first.
 - A burst that outruns the reserve's growth, just as another program takes the last byte, can leave more in memory than the reserve
   holds. The broker then stays full until it is given room or restarted, which drops those unacknowledged writes.

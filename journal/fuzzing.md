@@ -45,7 +45,7 @@ Ten minutes of each target after those fixes found nothing, on one core each of 
 
 ## Limits
 
-- The three peer targets tell a whole story for each input, at about 70 a second. That is shallow. [Well-formed lies](bug-lying-peer-panics.md)
+- The three peer targets tell a whole story for each input, at about 70 a second. That is shallow. [Well-formed lies](bugs/lying-peer-panics.md)
   go deeper, and a peer that holds the secret can still stop a broker.
 - An edit names its message or frame by number. When the protocol or a format changes, a kept input may land elsewhere
   and no longer reach its bug.

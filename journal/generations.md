@@ -3,7 +3,7 @@
 ## The problem
 
 Compaction drops a record because a later one has its key, and each copy does that in its own time. If the later record is then given up, one copy has the older value and another has a hole. Both pass for equal, so the key changes with the leader.
-It showed on real processes [after a forced leader](bug-cut-copy-keeps-its-holes.md) and [after a skip](bug-given-up-record-returns.md). For the second, three Healthy brokers served `last`, `last`, and `k:older, last`.
+It showed on real processes [after a forced leader](bugs/cut-copy-keeps-its-holes.md) and [after a skip](bugs/given-up-record-returns.md). For the second, three Healthy brokers served `last`, `last`, and `k:older, last`.
 
 Three guesses at which copies had holes made those start over: be set aside whole, and fetched anew. That took room for a second copy of the log, emptied a copy before anybody had read the leader's, missed two kinds of holes, and did nothing for skips.
 
@@ -56,7 +56,7 @@ A folder of format 8 has no basis, and gets the one that its own records show. F
 ## Wrong guesses
 
 - The first build set aside batches that the leader had, since a scan begins a little before the offset that it is given. The test of room showed it.
-- We thought that skips worked in compacted partitions, but no seed had ever made one. The new seeds found two old stalls at once: [one](bug-skip-never-fills.md) and [the other](bug-unfitting-patches-raise-no-alarm.md).
+- We thought that skips worked in compacted partitions, but no seed had ever made one. The new seeds found two old stalls at once: [one](bugs/skip-never-fills.md) and [the other](bugs/unfitting-patches-raise-no-alarm.md).
 
 ## The tests
 

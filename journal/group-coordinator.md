@@ -23,7 +23,7 @@ of a stale coordinator at its next heartbeat. All the questions of one poll shar
 
 **Members survive a move.** Each member is a record, so one that joins or leaves does not rewrite a large group. Any prefix of
 the records is a sound state: a classic group writes "rebalancing" before it changes members and "stable" after. A new
-coordinator gives every member a whole session ([with one exception](bug-dead-member-outlives-moves.md)), and repeats a rebalance only if it inherits one half done.
+coordinator gives every member a whole session ([with one exception](bugs/dead-member-outlives-moves.md)), and repeats a rebalance only if it inherits one half done.
 
 **KIP-848 without a stored subscription.** Kafka stores hashes of the topics and the topics that each pattern matched. Our
 assignors give the same targets when run again on their own result (a property test holds that), so a new coordinator, or one

@@ -22,7 +22,7 @@ Something that is not put back with the disk.
 |---|---|
 | A lease: B decides nothing without A for some seconds, and A believes a B that is back sooner | Safety would depend on clocks. |
 | A believes B if their connection ended in order | Anything on the path can end a connection. |
-| The file's inode and times | A snapshot keeps them. They can cast doubt, [and now do](bug-metadata-goes-back.md), but cannot lift it. |
+| The file's inode and times | A snapshot keeps them. They can cast doubt, [and now do](bugs/metadata-goes-back.md), but cannot lift it. |
 | **The machine's memory** | Chosen. It covers crashes and stops of the process, and no reboot. |
 
 After each sync of its metadata log, and before it promises anything, a voter writes its term, its vote and the end of its log to a small file in `/dev/shm`, the *memo*. A run that finds all of that on its disk
@@ -48,7 +48,7 @@ A voter may leave a machine, go on elsewhere as a suspect that registers early, 
 \* Only with `--ignored`. All but the last were counted before the assumption below was extended to heirs.
 
 It breaks without each of the three rules: comparing the memo with the disk, looking the heir up, and looking to the end of the log. It also found that a return to an old machine and a later rollback can add up for
-a candidate that lingers, as two rollbacks can under anchors ([lingering-candidate](bug-lingering-candidate.md)). It has a fixed set of voters, and no heir of an heir. The quorum's random runs have both, with and without memos.
+a candidate that lingers, as two rollbacks can under anchors ([lingering-candidate](bugs/lingering-candidate.md)). It has a fixed set of voters, and no heir of an heir. The quorum's random runs have both, with and without memos.
 
 ## What an independent check found
 

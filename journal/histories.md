@@ -6,10 +6,10 @@ As in Kafka, two logs counted as equal up to any offset at which they had the sa
 
 | Fault | What it saw |
 |---|---|
-| Four brokers of five are put back to a backup, and a partition is added again | [A hundred acknowledged records turned into others](bug-two-histories-one-epoch.md), in four runs of four. We had reckoned with one in a thousand. |
-| A leader is reverted with its memory, takes one record, and exits | In the simulator [it was vouched for](bug-reverted-machine-stays-trusted.md) with that record in an acknowledged one's place, and no alarm. |
-| A rolling restart, and then a topic is made again | librdkafka [read 0 of 80 records](bug-restore-strands-consumers.md), since it ignores a lower epoch than it has seen. |
-| A log is dropped or emptied without being compared | The metadata had to guess whether it held lost records, and [raised false alarms](bug-false-loss-alarms.md). |
+| Four brokers of five are put back to a backup, and a partition is added again | [A hundred acknowledged records turned into others](bugs/two-histories-one-epoch.md), in four runs of four. We had reckoned with one in a thousand. |
+| A leader is reverted with its memory, takes one record, and exits | In the simulator [it was vouched for](bugs/reverted-machine-stays-trusted.md) with that record in an acknowledged one's place, and no alarm. |
+| A rolling restart, and then a topic is made again | librdkafka [read 0 of 80 records](bugs/restore-strands-consumers.md), since it ignores a lower epoch than it has seen. |
+| A log is dropped or emptied without being compared | The metadata had to guess whether it held lost records, and [raised false alarms](bugs/false-loss-alarms.md). |
 
 The random leap of epochs, which was the guard against the first, had made the third worse. One number had two jobs: to name a history, and to rise for clients. Now each job has its own.
 
@@ -60,7 +60,7 @@ The simulator now reverts machines and restores clusters (`sim/src/chaos/second_
 
 - A reverted leader's followers were replaced. Their logs had its reign, and were dropped with a record that it had written over. A removed log now shows its last committed batch too.
 - A DeleteRecords in a restored cluster took the records of the lost history, which had the same epoch. No floor now applies to a log that is out of sync, until it has been compared.
-- A reverted machine gives out producer ids again, and may tell a producer of a gap, with a retriable error. [A retry is told by its records](bug-other-contents-pass-for-a-retry.md), so one producer's batch does not pass for the other's.
+- A reverted machine gives out producer ids again, and may tell a producer of a gap, with a retriable error. [A retry is told by its records](bugs/other-contents-pass-for-a-retry.md), so one producer's batch does not pass for the other's.
 - A reverted leader gave a latest offset from the past. Its followers had said that the metadata was unchanged, just before their logs showed what it lacked. For such answers a follower now counts only once its log has been compared on that link.
 - We had thought that only a revert makes a leader yield. So does an old disk with a longer history that was given up, if it wins while the better disk is not mounted. Yielding saves the records there too.
 
@@ -82,7 +82,7 @@ The disk is still read if the broker has restarted since, if more batches were u
 
 ## Wrong guesses
 
-The model first assumed only that the last holder of an *acknowledged* record is heard before it is dropped. It then lost, in 8 steps, a record that had been read but not yet acknowledged. That is the same [limit](bug-reverted-machine-stays-trusted.md), and the assumption now names both.
+The model first assumed only that the last holder of an *acknowledged* record is heard before it is dropped. It then lost, in 8 steps, a record that had been read but not yet acknowledged. That is the same [limit](bugs/reverted-machine-stays-trusted.md), and the assumption now names both.
 Beyond it the model still demands that copies agree and that alarms are exact, which holds in 182,639 states.
 
 Records of format 8 and earlier name no writer, so two histories that met before the upgrade are told apart only by their last batches.

@@ -1,7 +1,7 @@
 # The independent check
 
 The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
-does what we believed that producers do. So [audit/](../audit/README.md) was written from the documents alone, with real
+does what we believed that producers do. So [audit/](../lab/audit/README.md) was written from the documents alone, with real
 clients, and shares no code with the brokers. Their code was consulted only to explain what it had found. The fourth and longest pass is in
 [guarantees.md](../docs/guarantees.md#the-independent-check).
 
@@ -96,7 +96,7 @@ what follows, might remove it; we have not tried.
 ## The pass after the work on deletion, room and calm
 
 The promises were listed afresh. Those of the five that were there before have the checks that they had, none of which was changed.
-These are new since `a6a1108`, and [the audit's page](../audit/README.md#the-promises) has the whole list:
+These are new since `a6a1108`, and [the audit's page](../lab/audit/README.md#the-promises) has the whole list:
 
 | Promise | Checked? | That the check can fail |
 |---|---|---|

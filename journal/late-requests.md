@@ -2,9 +2,9 @@
 
 ## The problem
 
-A client gives a request up, closes its connection, and asks for the opposite over another. The first request can still arrive, and its close can be lost. So [a deletion took a new topic](bug-given-up-change-undoes-a-later-one.md), and [offsets went back](bug-abandoned-commit.md).
+A client gives a request up, closes its connection, and asks for the opposite over another. The first request can still arrive, and its close can be lost. So [a deletion took a new topic](bugs/given-up-change-undoes-a-later-one.md), and [offsets went back](bugs/abandoned-commit.md).
 
-Five fixes had guessed at a request's age, by waits of 200 ms, 500 ms and 1 s. Each left a window, and they [refused the requests of far clients](bug-far-admin-row-times-out.md).
+Five fixes had guessed at a request's age, by waits of 200 ms, 500 ms and 1 s. Each left a window, and they [refused the requests of far clients](bugs/far-admin-row-times-out.md).
 
 ## The options
 
@@ -21,7 +21,7 @@ Five fixes had guessed at a request's age, by waits of 200 ms, 500 ms and 1 s. E
    For offsets it is a count in the coordinator's memory (`groups/src/fence.rs`), and a new coordinator fences all older connections.
 2. A request is fenced if another connection has decided its subject since its client was last known to be there. Asking for what is so already counts as a decision.
 3. The broker then *probes* (`api/src/fence.rs`). It sends the first byte of the answer, and waits until the client's kernel has acknowledged that, which a closed socket never does.
-   An answer from after that decision does as well. An earlier one does not, since [a closed socket repeats its acknowledgement](bug-closed-socket-repeats-its-acknowledgement.md).
+   An answer from after that decision does as well. An earlier one does not, since [a closed socket repeats its acknowledgement](bugs/closed-socket-repeats-its-acknowledgement.md).
 4. The request is judged again after its probe. A commit that waits for one already fences those that arrive later.
 
 Records leave no fence, so a deletion of topics or records that ends a silence is always probed. A member's commit over a connection that it had left is refused.

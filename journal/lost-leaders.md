@@ -21,7 +21,7 @@ gets a leaderless epoch and the usual election, which the old leader wins only i
 ## What a working link is
 
 Silence is not enough. A link that loses only large packets carries its greetings, hangs at the first batch, and is made anew. So a link that follows
-one that has ended is *on trial* until it has [answered](bug-half-hung-link-passes-its-trial.md) at the age of 1 s, and the 4 s run on meanwhile.
+one that has ended is *on trial* until it has [answered](bugs/half-hung-link-passes-its-trial.md) at the age of 1 s, and the 4 s run on meanwhile.
 
 Our first rule began a trial only after 4 s of silence. It passed in the simulator and failed on real processes, where the sender's kernel ends such a
 connection after 3 s. The simulator's streams now end so too, and showed the same failure before the rule was changed.
@@ -33,7 +33,7 @@ voter and the controller, and demands that no write waits for 15 s. The planted 
 
 The seeded storms draw the same cuts: in one direction or both, around a broker, between a leader and one or all of its followers, and for UDP everywhere. One storm in twenty keeps such a cut throughout.
 `sim/src/check/cuts.rs` fails a run in which a leader and an in-sync follower stay cut from each other for 15 s, while enough trusted replicas and voters are well. A loss of large packets counts while a link hangs for it and
-the partition is written to. A cut of UDP excuses nothing. The check found [a leader that limped on](bug-limping-leader.md). Of 1,500 further storms, nearly all with such a cut throughout, none failed it.
+the partition is written to. A cut of UDP excuses nothing. The check found [a leader that limped on](bugs/limping-leader.md). Of 1,500 further storms, nearly all with such a cut throughout, none failed it.
 
 ## An independent check
 
@@ -43,7 +43,7 @@ No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, bloc
 - With UDP blocked, a leader whose write-ahead log hung kept its partition, since its links still answered. A leader now resigns once writes have waited 8 s for its disk alone.
 - With `min.insync.replicas=3` and one link cut, the leader stayed although another replica reached both. That is the third case above.
 
-It then found that [status hid a needed follower that was cut off](bug-needed-follower-yet-healthy.md), and that a leader whose disk only crawls while UDP is blocked [stayed](bug-udp-blocked.md).
+It then found that [status hid a needed follower that was cut off](bugs/needed-follower-yet-healthy.md), and that a leader whose disk only crawls while UDP is blocked [stayed](bugs/udp-blocked.md).
 
 ## The cost, and the limits
 

@@ -32,7 +32,7 @@ It ran scripts in the simulator, and read the code. It could not break sessions 
 - If one copy had lost a whole segment and the other one record of it, the alarm named the whole segment, and the wrong copy led. A peer now says how much it lacks.
   Both have scripts in `damage.rs`, which are that check's own with assertions added.
 - On a slow link a patch would be asked for every second, without bound. The wait now doubles, up to 32 s. No test shows that.
-- The first three limits below, and [a fourth](bug-lost-record-strands-new-copies.md).
+- The first three limits below, and [a fourth](bugs/lost-record-strands-new-copies.md).
 
 ## Limits
 
@@ -40,7 +40,7 @@ It ran scripts in the simulator, and read the code. It could not break sessions 
 - While a replica is down, no alarm is raised, since it may have the records. The status shows the damage meanwhile.
 - A mend needs room for its segment, where a cut freed room. On a full disk it waits.
 - A range that no copy can supply and that the disk refuses to read keeps its segment from being mended, since its bytes cannot be kept.
-- A range that no copy can supply keeps [new replicas from being built](bug-lost-record-strands-new-copies.md), and the
+- A range that no copy can supply keeps [new replicas from being built](bugs/lost-record-strands-new-copies.md), and the
   log from being compacted, until it is deleted or given up. A broker lists at most 16 such ranges.
 - Behind a long stretch that the disk refuses, or behind more than 16 MB without a header, the search may leap over some sound batches. A peer supplies those too.
 - Of several ranges, a restart remembers only the first. The others are found again by readers or by the scrub.

@@ -36,7 +36,7 @@ does not count. No second disk of the same partition, or of the voters, may beco
 
 - **for a replica,** the controller has recorded that restart or damage, *and* the replica is not Suspect: it has since been
   vouched for or won an election by reports, or it is Behind;
-- **for a voter,** it is trusted again (V4). It was also assumed that no leader or candidate that it has left behind still runs (V5), until [a rule took the place of that](bug-lingering-candidate.md).
+- **for a voter,** it is trusted again (V4). It was also assumed that no leader or candidate that it has left behind still runs (V5), until [a rule took the place of that](bugs/lingering-candidate.md).
   The voters' counts below are from before that rule.
 
 ## The rules are enough, within these bounds

@@ -36,7 +36,7 @@ Its next run would be suspect anyway.
 
 **A crash beside a silent voter still waits.** A machine without power looks like one that is cut off. To survive B's crash, the
 quorum would have to rule out B and C as a majority beforehand, and then a healed C could not stand in for A. That is the fourth
-promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left at first (an operator [can ask for it](bug-reboot-beside-silent-voter.md), and a crash of the process alone [no longer waits](heirs.md)).
+promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left at first (an operator [can ask for it](bugs/reboot-beside-silent-voter.md), and a crash of the process alone [no longer waits](heirs.md)).
 The counter-example is a model test, and the script `a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something`.
 
 ### The model
@@ -74,7 +74,7 @@ a copy taken at a clean stop, so the model needs no notion of one.
 leader, which anchors now let it do without the candidate. A second voter then forgets too, and gives the candidate its last vote.
 Five voters had a hole of this shape already (V5 in [model-check](model-check.md)). So a disk counts as forgetful until any candidate
 that it voted for has stood down. A running candidate gives up its votes within a few seconds, so this needs one that is paused.
-That hole [has since been closed](bug-lingering-candidate.md), and `VotesNeedAMuster` has taken the place of the assumption.
+That hole [has since been closed](bugs/lingering-candidate.md), and `VotesNeedAMuster` has taken the place of the assumption.
 
 Not checked: one set of anchors followed by another, anchors around a change of voters (they are lifted first), and heartbeats under
 anchors. With heartbeats kept in the state, the rows of four changes and an entry ran out of 25 GB or of 400 s.
@@ -126,4 +126,4 @@ Since [heirs](heirs.md), the first two need a reboot.
 - A voter that crashes while a bare majority remains and the others are silent, as above. So does one that stops cleanly while another has.
 - A second fault within two commits of the first, before anchors are in place, or while they are lifted for a change of voters.
 - For two commits after a voter has returned, the quorum still needs its anchors.
-- A move completes once two of its new replicas are in sync, whatever the topic's minimum. That [has since been mended](bug-move-ends-below-minimum.md).
+- A move completes once two of its new replicas are in sync, whatever the topic's minimum. That [has since been mended](bugs/move-ends-below-minimum.md).

@@ -1,11 +1,11 @@
 # One sync and one round trip
 
-**The problem.** Since [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), a write was acknowledged only once every in-sync replica had synced it, and then a high watermark above it.
+**The problem.** Since [lone-replica-hides-the-tail](bugs/lone-replica-hides-the-tail.md), a write was acknowledged only once every in-sync replica had synced it, and then a high watermark above it.
 That doubled its wait. A review of `cfeff3c` showed that the proof given there is wrong for a replica that is still running, and gave eleven rules for one round. It could not close one loss, in which two old disks
 outvote an absent one. Such disks [no longer do so by themselves](check-of-absent-replicas.md).
 
 **The decision.** One round is `one.round.acks.enable`, and **off by default.** It was built to be the default, and was from `e87c2677` on. But no loss that two rounds had closed may come back under the defaults, and
-[one does](bug-reverted-leader-cuts-the-last-writes.md): a script loses a record with one round that it keeps with two. The defaults keep [progress by link](progress-by-link.md) for the first round. Their second still
+[one does](bugs/reverted-leader-cuts-the-last-writes.md): a script loses a record with one round that it keeps with two. The defaults keep [progress by link](progress-by-link.md) for the first round. Their second still
 takes a message, an answer and a `Commit` for each batch, and is the next thing to make cheap.
 
 ## What the second round does, and what stands in for it
@@ -71,7 +71,7 @@ All of this concerns the writes of about the last 30 ms, and only with the setti
 - A removed replica that was away, and has restarted, sets them aside with an event but no alarm if a reverted leader has lost them.
 - If all records of an added partition are that recent, and a restored cluster adds it again in the same epoch and leaves that epoch without a write, the absentee cuts them unseen.
 - A pin drops the third replica, which can then no longer lead by itself.
-- A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them. That is [an open bug](bug-reverted-leader-cuts-the-last-writes.md).
+- A follower that a reverted leader cannot make way for, because it is demoted or behind with deletions, sets them aside with no alarm. One whose disk is full cuts them. That is [an open bug](bugs/reverted-leader-cuts-the-last-writes.md).
 
 ## The gain
 

@@ -99,9 +99,9 @@ names it. It does not end Healthy, because any writer can provoke one, and could
 
 ## Limits
 
-These are the limits of the first design. Since then the bounds [have a sequence too](bug-evicted-retry-stored-twice.md), and [are kept for each user](bug-forged-producers.md), which lifts some of them.
+These are the limits of the first design. Since then the bounds [have a sequence too](bugs/evicted-retry-stored-twice.md), and [are kept for each user](bugs/forged-producers.md), which lifts some of them.
 
-- After the error, a client may renumber the batches that were behind the refused one. Those are now refused too, [for ten epochs](bug-evicted-retry-stored-twice.md).
+- After the error, a client may renumber the batches that were behind the refused one. Those are now refused too, [for ten epochs](bugs/evicted-retry-stored-twice.md).
 - A client that gives a retry new timestamps defeats the third bound. Java and librdkafka did not.
 - An evicted producer, or an old one that is new to the partition, gets the error needlessly if it dates its records before the latest evicted
   one. An epoch that is over ten higher, or a new id, ends that.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-No broker may serve a record that a client has been told is gone, and [no clock can tell it](bug-lease-outlasts-a-suspension.md). The fixes had left a lease, confirmations, a doubt in each cursor, another in each look-up, and two kinds of echo,
+No broker may serve a record that a client has been told is gone, and [no clock can tell it](bugs/lease-outlasts-a-suspension.md). The fixes had left a lease, confirmations, a doubt in each cursor, another in each look-up, and two kinds of echo,
 with two counters and their own retries. Each partition cost two messages to each follower for each fetch. The controller was asked only after 100 ms, by a timer, and answered with its next ordinary heartbeat.
 So beside a follower 40 ms away a consumer read 13 MB a second. The check compared only epochs, which is unsafe for a follower.
 

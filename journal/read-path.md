@@ -54,7 +54,7 @@ Both ran twice in turn with the build before them, on a busy machine, with Java,
 | Option | Why |
 |---|---|
 | A higher limit for each log, or a limit of six loads for each fetch | An independent check tried both. The first only moves the starvation to more consumers, and the second still read four times over. |
-| Reserve room in the response for each load, and take them as they come | A batch may be larger than what was reserved, so the first partition is no longer sure of room, and [a slow consumer](bug-slow-consumer-starves.md) could starve. |
+| Reserve room in the response for each load, and take them as they come | A batch may be larger than what was reserved, so the first partition is no longer sure of room, and [a slow consumer](bugs/slow-consumer-starves.md) could starve. |
 | Load the next fetch's records after each response | Wasted on every consumer that pauses for over 2 s. Between zones the barrier's round trip hides the load anyway. |
 
 ## Wrong guesses

@@ -384,7 +384,7 @@ and always demands the alarm. **In that one case it still excuses an early delet
 
 | Check | Change | Why |
 |---|---|---|
-| The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
+| The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bugs/damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
 | The simulator's clients (`clients/routing.rs`), and so `a_stall_moves_no_leader_and_the_partitions_that_it_follows_soon_do_without_it` | After a broker has not answered who leads, a client asks another. No limit or seed has changed. | The script allows a producer one question to the stalled broker, but its client drew each broker at random and could draw that one twice. With other dice a write so waited 1.99 s, though its partition had done without that broker after 1.04 s. |
 
 An independent check judged both, by reading.
@@ -400,20 +400,20 @@ An independent check judged both, by reading.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | As strict, by an independent check's reading. |
-| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | As strict, by the same. |
+| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bugs/plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | As strict, by an independent check's reading. |
+| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bugs/old-password-stays.md). Two more commands show both. | As strict, by the same. |
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
-| The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bug-guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
+| The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bugs/guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
 | `login::scram_guesses_are_checked_slowly` | It was expected to fail, and demanded that not all of twenty guesses be judged at once. It now demands one in 50 ms. | Stricter. |
 | The planted bug `new-coordinator-forgets-offsets` | It follows the line that changed. | The same bug. |
 | `limits::many_groups_leave_room_for_a_small_one` | It is still expected to fail, and now makes all its groups as one user, where it had no logins. | The same demand. |
-| `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bug-login-test-is-weaker.md) beside its 4 s. | Stricter. |
+| `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bugs/login-test-is-weaker.md) beside its 4 s. | Stricter. |
 
 ## The starved controller
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | As strict, by an independent check, by reading only: no demand changed. The replacement is now always on, where a fifth of the seeds ran without it. |
+| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bugs/starved-controller.md). | As strict, by an independent check, by reading only: no demand changed. The replacement is now always on, where a fifth of the seeds ran without it. |
 
 ## Steady tests
 
@@ -431,7 +431,7 @@ form of the test of logins, which it had asked for, and the row about the fence,
 | `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
 | `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
 | `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
-| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | Weaker than its first form. The 1 s is now demanded in the simulator, [in work and not in time](bug-login-test-is-weaker.md). |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | Weaker than its first form. The 1 s is now demanded in the simulator, [in work and not in time](bugs/login-test-is-weaker.md). |
 | `a_machine_without_power_gets_the_short_wait…` | It looked for the fence in one broker's log, but only the controller logs events. It now asks that broker for the events. | As strict: the words are the same. |
 | The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
 | The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
@@ -442,9 +442,9 @@ form of the test of logins, which it had asked for, and the row about the fence,
 
 | Test | Why it was wrong | What it demands now |
 |---|---|---|
-| `going_on::a_damaged_copy_takes_writes_while_the_third_is_down…` | It demanded that a damaged copy stay suspect while the third is down, which was [the bug](bug-damaged-copy-cannot-lead.md). | It is two scripts in `damage.rs`. One damages the same record on the leader too, and makes the old demands for ten times as long. The other demands the mend. |
+| `going_on::a_damaged_copy_takes_writes_while_the_third_is_down…` | It demanded that a damaged copy stay suspect while the third is down, which was [the bug](bugs/damaged-copy-cannot-lead.md). | It is two scripts in `damage.rs`. One damages the same record on the leader too, and makes the old demands for ten times as long. The other demands the mend. |
 | `damage::a_bit_flips_while_another_broker_is_down` (faults) | It waited for `shoal status` to show a state that now lasts a moment. | It waits for the broker's log to name the damage, demands writes within the same time, and also a mend before the third returns. |
-| `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
+| `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bugs/set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
 
 An independent check, by reading only, found the first as strict, and the third stricter. The second is as strict about writes and stricter about the mend, but **weaker in one way:**
 it no longer demands that `shoal status` says that writes depend on a damaged copy. Only a unit test of the status has those words now.
@@ -457,13 +457,13 @@ The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | The old test demanded the bug. This one is no weaker than the new rule needs. |
+| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bugs/single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | The old test demanded the bug. This one is no weaker than the new rule needs. |
 | `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | As strict |
-| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | **Weaker** about availability in those two states, and no weaker than the new rule needs. In the first the excuse still counts only if the run has harmed that disk. |
-| The simulator's check of false alarms | **It is weaker** in runs with a take-over, where it now allows an alarm for a log that was set aside. [Such a log used to be destroyed unseen](bug-old-replica-after-take-over.md). It already allowed that after a forced leader. Every record must still be served. | **Weaker.** Its first form excused such an alarm in any run in which a broker was given `--take-over`. Now only one that follows the take-over's own alarm is excused, but for the rest of the run and for any log. [False alarms](bug-false-loss-alarms.md) are listed as a bug. |
+| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bugs/election-while-widening.md). Both elections lost records. | **Weaker** about availability in those two states, and no weaker than the new rule needs. In the first the excuse still counts only if the run has harmed that disk. |
+| The simulator's check of false alarms | **It is weaker** in runs with a take-over, where it now allows an alarm for a log that was set aside. [Such a log used to be destroyed unseen](bugs/old-replica-after-take-over.md). It already allowed that after a forced leader. Every record must still be served. | **Weaker.** Its first form excused such an alarm in any run in which a broker was given `--take-over`. Now only one that follows the take-over's own alarm is excused, but for the rest of the run and for any log. [False alarms](bugs/false-loss-alarms.md) are listed as a bug. |
 | The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | Stricter |
 | The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | The old one has no line left to change. The new one plants the old behaviour. |
-| `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bug-two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | They follow the new wait, and the second demands more. That an election comes sooner than 5 s is no longer demanded. |
+| `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bugs/two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | They follow the new wait, and the second demands more. That an election comes sooner than 5 s is no longer demanded. |
 
 ## Held names
 
@@ -473,7 +473,7 @@ The verdicts are those of an independent check, by reading only.
 |---|---|---|
 | `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | As strict |
 | `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | As strict |
-| `only_a_batch_that_may_be_an_evicted_one_is_refused…` (storage) | It demanded that an evicted producer's old batch be taken in the next epoch, which is [the bug](bug-evicted-retry-stored-twice.md). It now demands a refusal in ten epochs, and that the eleventh, or a later date, be taken. | As strict |
+| `only_a_batch_that_may_be_an_evicted_one_is_refused…` (storage) | It demanded that an evicted producer's old batch be taken in the next epoch, which is [the bug](bugs/evicted-retry-stored-twice.md). It now demands a refusal in ten epochs, and that the eleventh, or a later date, be taken. | As strict |
 | The simulator's `settle` | It also waits until no name is held, within the same limit. | Stricter |
 
 ## Admin requests wait for an echo
@@ -493,12 +493,12 @@ The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `anything_less_certain_is_fenced_after_the_long_wait`, `the_rack_shortcut_needs_…` | The lower limit of 2.9 s [applies to the default again](bug-frozen-machine-loses-leaders.md). | **Restored.** The default has 2.9 to 5.5 s, and the short wait keeps its 0.39 to 5.5 s. |
+| `anything_less_certain_is_fenced_after_the_long_wait`, `the_rack_shortcut_needs_…` | The lower limit of 2.9 s [applies to the default again](bugs/frozen-machine-loses-leaders.md). | **Restored.** The default has 2.9 to 5.5 s, and the short wait keeps its 0.39 to 5.5 s. |
 | The tests of the short wait for one machine, in `verdicts.rs` and `failover.rs` | They turn it on. The tests that demand calm of the witnesses run both with it and without. Seven seeds in ten still have it on. Other scripts and fault tests now run without it, with the same limits. | As strict about what each test demands, and the limits are harder to meet without the short wait. But of the tests on real processes only one still has it on, so only the simulator and `verdicts.rs` would show it fencing a healthy broker. |
-| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It demands that a crash waits, which is now so only [for 15 s](bug-crash-beside-silent-voter.md). It sets that wait to an hour, and demands the same. | No assertion changed, but **it covers less:** it no longer runs with the default. Only scripts show a crash on either side of the default wait. |
+| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It demands that a crash waits, which is now so only [for 15 s](bugs/crash-beside-silent-voter.md). It sets that wait to an hour, and demands the same. | No assertion changed, but **it covers less:** it no longer runs with the default. Only scripts show a crash on either side of the default wait. |
 | `full_disks::write_in_vain` | A write of 50 records or more must not fit, but their sizes are random, and one did. They now have a least size. The assertions are the same. | As strict. It is a change of workload, but one that makes the story's premise certain. |
 | `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
-| The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
+| The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bugs/stock-clients-wait-a-minute.md). |
 | `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. **Restored** after this verdict: it makes both demands again, for one seed. |
 | The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. Two new scripts of `lost_leaders` fail with it, since the old ones no longer did. |
 
@@ -517,7 +517,7 @@ An independent check, by reading only, found these in the diff, where no row had
 |---|---|---|
 | The simulator's check of synced copies | It ends the failing reads on its own copy of the disk. | As strict |
 | The simulator's check of a new leader | A leader counts as gone if it can open no connection to any peer, where it had to be cut from all. | The same for the old cuts, and it covers a cut of TCP. A leader that loses only large packets or UDP is left to scripts. |
-| The simulator's settings | They draw `silent.voter.wait.ms` only from its default upwards. | The setting is new, but the range keeps seeds away from [an open bug](bug-long-silent-voter-cannot-stand-in.md) that a shorter wait would show them. A script is expected to fail for it. |
+| The simulator's settings | They draw `silent.voter.wait.ms` only from its default upwards. | The setting is new, but the range keeps seeds away from [an open bug](bugs/long-silent-voter-cannot-stand-in.md) that a shorter wait would show them. A script is expected to fail for it. |
 | The simulator's exits and starts | A twin may exit if the run gave it another's id, and a broker if the run reverted its machine. A disk that has lost nothing must keep its id. | Each excuse is tied to a new fault of the run, and the new demand is stricter. |
 | The API's rig, and `large_answers_that_had_to_wait…` | The rig answers echoes, and the test demands more. | As strict, and stricter |
 | The property test of balancing by load | It lost its own fixed seed, and takes the one that all property tests get in CI. | As many inputs, but other ones. |
@@ -532,30 +532,30 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 
 | Check | State | Is the excuse sound? | What it hides |
 |---|---|---|---|
-| `check-excuses-lost-anchors` | Unchanged | The wait is needed for safety. But the excuse takes the brokers' own word for who the anchors are. `settle` limits that, since anchors must be gone 2 s after all else is well. | [anchors-window](bug-anchors-window.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md) |
-| `check-excuses-blank-successor` | Wider: it now also excuses a blank single copy, and one restarted copy of two. | Yes. A blank copy is no evidence, and the excuse needs a disk that the run has harmed. | [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). The two new waits are the stated costs of [single-copy-unmounted](bug-single-copy-unmounted.md) and [election-while-widening](bug-election-while-widening.md). |
-| `check-excuses-evictions` | Narrowed since: a batch that is surely new must not be refused. | Only in part. Once the run has lowered the budget, nothing asks whether an eviction was needed. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
-| `check-heals-clocks` | A run still ends with one wrong clock. Early deletion is excused only by wrong clocks at a majority of the voters, and no longer by any two. | Yes. No broker can tell such a majority from the truth. | [clocks-wrong-together](bug-clocks-wrong-together.md) |
+| `check-excuses-lost-anchors` | Unchanged | The wait is needed for safety. But the excuse takes the brokers' own word for who the anchors are. `settle` limits that, since anchors must be gone 2 s after all else is well. | [anchors-window](bugs/anchors-window.md), [stop-during-change-of-voters](bugs/stop-during-change-of-voters.md) |
+| `check-excuses-blank-successor` | Wider: it now also excuses a blank single copy, and one restarted copy of two. | Yes. A blank copy is no evidence, and the excuse needs a disk that the run has harmed. | [wiped-plus-dead-stops](bugs/wiped-plus-dead-stops.md). The two new waits are the stated costs of [single-copy-unmounted](bugs/single-copy-unmounted.md) and [election-while-widening](bugs/election-while-widening.md). |
+| `check-excuses-evictions` | Narrowed since: a batch that is surely new must not be refused. | Only in part. Once the run has lowered the budget, nothing asks whether an eviction was needed. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bugs/forged-producers.md), [evicted-retry-stored-twice](bugs/evicted-retry-stored-twice.md) |
+| `check-heals-clocks` | A run still ends with one wrong clock. Early deletion is excused only by wrong clocks at a majority of the voters, and no longer by any two. | Yes. No broker can tell such a majority from the truth. | [clocks-wrong-together](bugs/clocks-wrong-together.md) |
 | `check-accepts-set-aside` | The excuse is unchanged, but single copies are no longer exempt. | Yes. It needs a disaster beyond the one forgetful disk, and the records must still be in a file. | Not listed: records that only a removed replica held are set aside, and not served. |
-| `check-drops-lower-limit` | **Restored:** by default one machine is fenced no sooner than after 2.9 s, and one that is frozen for 2 s not at all. | There is none left for one machine. | Nothing: [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md) is fixed. A whole rack that is frozen still loses its leaders, [by design](failure-detection.md). |
-| `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bug-metadata-goes-back.md) is the nearest. |
-| `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bug-metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md) |
-| `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md) |
-| `audit-excuses-exit` | **Restored** since: any exit that nobody asked for fails the run. | There is none left. | [no-start-without-room](bug-no-start-without-room.md) |
-| `audit-replaces-consumer` | **Restored** since: a deadlock fails `no_consumer_deadlocks`. The consumer is still replaced, so that the other checks have cases. | There is none left. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+| `check-drops-lower-limit` | **Restored:** by default one machine is fenced no sooner than after 2.9 s, and one that is frozen for 2 s not at all. | There is none left for one machine. | Nothing: [frozen-machine-loses-leaders](bugs/frozen-machine-loses-leaders.md) is fixed. A whole rack that is frozen still loses its leaders, [by design](failure-detection.md). |
+| `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bugs/metadata-goes-back.md) is the nearest. |
+| `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bugs/metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bugs/wiped-plus-dead-stops.md) |
+| `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bugs/broken-hook-stops-brokers.md) |
+| `audit-excuses-exit` | **Restored** since: any exit that nobody asked for fails the run. | There is none left. | [no-start-without-room](bugs/no-start-without-room.md) |
+| `audit-replaces-consumer` | **Restored** since: a deadlock fails `no_consumer_deadlocks`. The consumer is still replaced, so that the other checks have cases. | There is none left. | [librdkafka-deadlock](bugs/librdkafka-deadlock.md) |
 
 ## The audit's lone replica, and its schedule
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
+| `a_lone_replica_serves_reads` ([audit](../lab/audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
 | The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. |
 | The storm's `status_tells_what_clients_get` | In its first long runs it called Healthy wrong while a dead broker was drained and had no copy. Such a broker is now excused. | The check was wrong, since P75 speaks of partitions and copies. An independent check found the first excuse too wide, since a drain that was only asked for sufficed. The same answer of status must now show no copy on that broker. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 | The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. The schedule loosens no limit, says an independent check, by reading. The three opening rounds strike a cluster that is well, so they are easier than the random ones that they displace. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. It is also thinner, says an independent check, by reading the faults alone: half of the kills now keep the machine's memory, and so make no voter a suspect. |
-| `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
-| `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+| `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bugs/no-start-without-room.md) |
+| `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bugs/librdkafka-deadlock.md) |
 
 ## A crowd that missed a broker
 
@@ -567,29 +567,29 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. **Weaker** in that they forgive that one record, and no longer begin without a committed offset. An independent check agreed, by reading. |
+| `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bugs/librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. **Weaker** in that they forgive that one record, and no longer begin without a committed offset. An independent check agreed, by reading. |
 | `hang_ups.rs` | Its tests asked for a wait of 2 s behind a request, which is gone. They now demand that the writes go in behind a request that is never answered, and that the connection is closed with no time passing. | Stricter |
 | The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict for the store, says an independent check, by reading. The rig now does what the store did, and at once, so these tests no longer show that anything begins a tombstone's life. That rests on the simulator's scripts. |
-| `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bug-clocks-wrong-together.md). An independent check found the second seed. This form is stricter than the last, says an independent check, by reading: it leaves one clock fewer than such a majority behind, and never fewer than one if any was. The seeds' end still hides that bug. |
+| `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bugs/clocks-wrong-together.md). An independent check found the second seed. This form is stricter than the last, says an independent check, by reading: it leaves one clock fewer than such a majority behind, and never fewer than one if any was. The seeds' end still hides that bug. |
 ## Receipts, and moves that verify
 
 The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Stricter |
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bugs/mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Stricter |
 | `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Stricter for a single copy. No test now shows the case without receipts, which elections treat as one old disk. |
-| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | **Weaker:** it demanded writes without an operator. The bug is listed as only partly fixed. |
-| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | As strict |
-| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | **Weaker,** but tied to the run's faults and to that one refusal. |
-| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Stricter |
+| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bugs/lost-record-strands-new-copies.md). It no longer asks for writes without one. | **Weaker:** it demanded writes without an operator. The bug is listed as only partly fixed. |
+| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bugs/unseen-damage-is-a-second-disk.md). The assertions are the same. | As strict |
+| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bugs/start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | **Weaker,** but tied to the run's faults and to that one refusal. |
+| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bugs/no-start-without-room.md). | Stricter |
 ## Two rounds for a write
 
-Every in-sync replica now [knows of an acknowledged record that it is committed](bug-lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.
+Every in-sync replica now [knows of an acknowledged record that it is committed](bugs/lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Stricter |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bugs/last-second-cut-without-alarm.md). It demands the alarm. | Stricter |
 | `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | As strict: the assertions are the same. |
 | The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | As strict |
 | `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Stricter, says an independent check, by reading, since the read now reaches B. It begins 5 ms after B is elected, and nothing asserts that B has yet to compact by then. |
@@ -599,13 +599,13 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Stricter |
-| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Stricter |
-| `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Stricter for blank disks, says an independent check, by reading. The two new kinds of restored logs demand only what an in-sync copy held, and an alarm only for records that a surviving copy knew to be committed. They also thin the old kinds: blank logs fell from 27% of the disasters to 15%. |
-| `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Stricter, says an independent check, by reading: it excuses nothing that it did not excuse before. |
-| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. The second excuse is **weaker** too, says an independent check, by reading, and wider than the controller's rule. It believes the high watermark of any running replica, also one that the controller cannot hear, one that is no more than its log's start, and one whose records an earlier election gave up. A broker that has once forgotten anything counts for the rest of the run. So it would hide an election that waits needlessly in those cases. It hides no loss. It has since been narrowed to registered replicas whose high watermark is beyond their log's start. |
-| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | **A little weaker,** says an independent check, by reading, which did not replay seed 1669. The story already waited for that message, and looked before it was acted on, so the test was wrong. But the survivors then had 15.1 s, so the 100 ms have since been taken off their limit. They are a guess and no condition. It hides no loss. It goes on avoiding a real refusal: a late word of a controller that has died [calls a take-over off](bug-take-over-declined.md), and the operator must try again. |
-| `check_trusted_replicas` | For a while it passed over a machine that a script had reverted with its memory. An independent check found that weaker, and the old check is back. | As it was. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the broker exits. That window is [an open bug](bug-reverted-machine-stays-trusted.md). |
+| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bugs/false-loss-alarms.md). | Stricter |
+| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bugs/damaged-full-disk-stays-down.md). | Stricter |
+| `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bugs/removed-copy-is-only-set-aside.md). | Stricter for blank disks, says an independent check, by reading. The two new kinds of restored logs demand only what an in-sync copy held, and an alarm only for records that a surviving copy knew to be committed. They also thin the old kinds: blank logs fell from 27% of the disasters to 15%. |
+| `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bugs/wiped-plus-dead-stops.md). | Stricter, says an independent check, by reading: it excuses nothing that it did not excuse before. |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bugs/two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. The second excuse is **weaker** too, says an independent check, by reading, and wider than the controller's rule. It believes the high watermark of any running replica, also one that the controller cannot hear, one that is no more than its log's start, and one whose records an earlier election gave up. A broker that has once forgotten anything counts for the rest of the run. So it would hide an election that waits needlessly in those cases. It hides no loss. It has since been narrowed to registered replicas whose high watermark is beyond their log's start. |
+| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | **A little weaker,** says an independent check, by reading, which did not replay seed 1669. The story already waited for that message, and looked before it was acted on, so the test was wrong. But the survivors then had 15.1 s, so the 100 ms have since been taken off their limit. They are a guess and no condition. It hides no loss. It goes on avoiding a real refusal: a late word of a controller that has died [calls a take-over off](bugs/take-over-declined.md), and the operator must try again. |
+| `check_trusted_replicas` | For a while it passed over a machine that a script had reverted with its memory. An independent check found that weaker, and the old check is back. | As it was. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the broker exits. That window is [an open bug](bugs/reverted-machine-stays-trusted.md). |
 | `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Stricter about the election, with the new `two_restored_disks_wait_for_the_third_copy`, and as strict about the file, says an independent check, by reading. **Weaker** in one way: the records are now set aside after an override, so this test no longer shows that after an election which the controller held by itself. That can still happen. Despite the test's name, no disk outvotes another in it. |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | As strict about deletion, and **weaker** otherwise, says an independent check, by reading. It demanded that a restored single copy serves again with no operator, which is given up by design. And the added restart takes away the case of a restored disk that nobody notices, which can still happen, and which this test no longer tries. |
@@ -616,16 +616,16 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It runs with the default wait again. The crash that must wait now loses its memo too, and one that keeps it must go on. | Stricter, says an independent check, which also finds that the cleared memos keep the other tests' faults. |
-| The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
-| `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
-| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
-| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, says an independent check, by reading. Weaker in that two ignored searches of five voters have grown so much that they were not finished. |
+| The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bugs/long-silent-voter-cannot-stand-in.md). |
+| `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bugs/anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
+| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bugs/lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
+| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bugs/lingering-candidate.md). | Stricter, says an independent check, by reading. Weaker in that two ignored searches of five voters have grown so much that they were not finished. |
 | The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter, says an independent check, by reading. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
 | `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict, says an independent check, by reading. |
-| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it now begins ten days ago and leaps back to the present. | No assertion changed, says an independent check, but on a starved machine a broker may miss the first date, and then purges nothing. **Neither form fails with `follower-skips-a-tombstone` any more,** also with the doubt switched off, and we did not find out since when. `a_key_that_was_deleted_…` still does. |
-| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
-| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
-| `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
+| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bugs/clocks-wrong-together.md). It would have passed with no tombstone purged, so it now begins ten days ago and leaps back to the present. | No assertion changed, says an independent check, but on a starved machine a broker may miss the first date, and then purges nothing. **Neither form fails with `follower-skips-a-tombstone` any more,** also with the doubt switched off, and we did not find out since when. `a_key_that_was_deleted_…` still does. |
+| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bugs/metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
+| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bugs/old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
+| `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bugs/reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
 | `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | As strict for a file that is left behind, says an independent check. It no longer bounds short-lived segments. |
 ## Scripts that leant on their dice, and the rig's routers
 
@@ -634,15 +634,15 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | Every fault test with a network | Its routers run under `SCHED_RR`, where they had `nice` -20, which took the brokers' share of a busy machine. | As strict: no limit, load or company changed, and the brokers' priority is the usual one. |
-| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | **Weaker** than at `a6a1108`, where they ran beside the others and failed 8 times of 15. That condition was wrong for a limit on the clients' own processes, and nothing promises 10 s on saturated cores. But no test now shows the wait there, which is [listed as a bug](bug-other-clients-wait.md). |
+| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | **Weaker** than at `a6a1108`, where they ran beside the others and failed 8 times of 15. That condition was wrong for a limit on the clients' own processes, and nothing promises 10 s on saturated cores. But no test now shows the wait there, which is [listed as a bug](bugs/other-clients-wait.md). |
 | `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
 | `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
 | `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
 | Five moves in the scripts of `damage` | They are asked of A, and not of any broker, which could be one that the script had crashed. | As strict, says an independent check, by reading: no demand or limit changed. In the first of them no broker is down, so the change was not needed there. |
-| `placement::nor_does_it_in_a_larger_cluster` | It was expected to fail, and now passes. `nor_does_a_small_topic_after_large_ones` is expected to fail in its place, on a new input. | Stricter, says an independent check, by reading: the old input and its demand are kept, and the new test shows [what is left](bug-placement-leaves-a-gap.md). |
-| `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
+| `placement::nor_does_it_in_a_larger_cluster` | It was expected to fail, and now passes. `nor_does_a_small_topic_after_large_ones` is expected to fail in its place, on a new input. | Stricter, says an independent check, by reading: the old input and its demand are kept, and the new test shows [what is left](bugs/placement-leaves-a-gap.md). |
+| `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bugs/last-second-cut-without-alarm.md) was fixed. **Restored.** |
 | `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
-| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | As strict, says an independent check, by reading: the last report of damage voids the third copy's report, so the election begins as it did. |
+| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bugs/repeated-damage-voids-election.md). The copy now reports its log before each. | As strict, says an independent check, by reading: the last report of damage voids the third copy's report, so the election begins as it did. |
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
@@ -650,21 +650,21 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bug-spin-after-a-flood.md). The limit is the same. | Slightly weaker, says an independent check, by reading: a thread that looked at a request in a tight loop, and put it off by a millisecond each time, would pass. A shorter delay is still no work. |
-| The registration after a take-over | Its 5 s [count from the fence](bug-rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | As strict where no lost voter has the address, says an independent check, by reading. Otherwise it allows up to 10 s more, tied to the run. |
-| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | **Weaker,** as an independent check confirms by reading, and tied to the disk's real size. It hides those cases of [a known bug](bug-full-restart-hides-the-tail.md). |
+| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bugs/spin-after-a-flood.md). The limit is the same. | Slightly weaker, says an independent check, by reading: a thread that looked at a request in a tight loop, and put it off by a millisecond each time, would pass. A shorter delay is still no work. |
+| The registration after a take-over | Its 5 s [count from the fence](bugs/rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | As strict where no lost voter has the address, says an independent check, by reading. Otherwise it allows up to 10 s more, tied to the run. |
+| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | **Weaker,** as an independent check confirms by reading, and tied to the disk's real size. It hides those cases of [a known bug](bugs/full-restart-hides-the-tail.md). |
 | The check of survivors | It waits until removed replicas have dealt with their logs, and demands that they do so within 12 s. | As strict, with one more demand, says an independent check, by reading. |
 | The story of crowded disks | It settles before it lowers the rate of moves, where it did so just afterwards. The limit is the same. | As strict, says an independent check, by reading. No story now begins amid slow moves. |
 | The pinned seeds 78064033 and 78067319 | Scripts retell them, and pass. | Not checked apart. Each script was seen to fail with the seed's own message or at the seed's 15 s. |
-| `damage_always_ends_the_epoch` | It demanded an epoch for a second copy of one report, which is [the bug](bug-repeated-damage-voids-election.md). It now demands none for that, and one for the report of a copy that is not trusted once anything else has changed. | As strict but for the second copy, says an independent check, by reading. |
+| `damage_always_ends_the_epoch` | It demanded an epoch for a second copy of one report, which is [the bug](bugs/repeated-damage-voids-election.md). It now demands none for that, and one for the report of a copy that is not trusted once anything else has changed. | As strict but for the second copy, says an independent check, by reading. |
 | `a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` | It was expected to fail, and now passes unchanged. | As strict |
 ## Leftovers and lineages
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | As strict in a run without removed logs, says an independent check, by reading. The excuse is wider by just the evidence that elections now hear. |
-| `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | As strict for the alarm, and weaker for what is set aside, says the same check. |
-| `losses::a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since` | It demanded that an override pass over a removed copy that was up, which was [the bug](bug-removed-copy-is-only-set-aside.md). That broker now starts just after the override. Every demand is the same. | As strict in what it demands, says an independent check, by reading. It is a change of timing: the old order is now `an_override_falls_back_on_a_copy_that_was_just_removed`, with the opposite outcome. |
+| `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bugs/live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | As strict in a run without removed logs, says an independent check, by reading. The excuse is wider by just the evidence that elections now hear. |
+| `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bugs/false-loss-alarms.md). It has 29 elections, and had 9. | As strict for the alarm, and weaker for what is set aside, says the same check. |
+| `losses::a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since` | It demanded that an override pass over a removed copy that was up, which was [the bug](bugs/removed-copy-is-only-set-aside.md). That broker now starts just after the override. Every demand is the same. | As strict in what it demands, says an independent check, by reading. It is a change of timing: the old order is now `an_override_falls_back_on_a_copy_that_was_just_removed`, with the opposite outcome. |
 | `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | As strict, says the same check. |
 ## Two more scripts that leant on their dice
 
@@ -679,17 +679,17 @@ An independent check read both changes, and found every demand and limit as it w
 | Test | Change, and why | Verdict |
 |---|---|---|
 | The pinned seed 78023879 | A test of the store has its name and its story. | As strict, says an independent check, by reading. |
-| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | Weaker by that one case, and rightly, says an independent check, by reading: whoever passes the value must meet the later record. |
-| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It is now [expected to fail](bug-coarsened-ids-refuse-newcomers.md), and a new test demands that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bugs/compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | Weaker by that one case, and rightly, says an independent check, by reading: whoever passes the value must meet the later record. |
+| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It is now [expected to fail](bugs/coarsened-ids-refuse-newcomers.md), and a new test demands that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bugs/evicted-retry-stored-twice.md). |
 | The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
 | `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | Stricter, says an independent check, by reading. |
 ## Upgrades, and starts that wait for room
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. Two independent checks found that right. |
-| `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. Stricter, says an independent check, but it needs root. |
-| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for the offsets that are served, and **weaker** for the disks, say two independent checks, by reading. In a compacted topic [clients can still see the difference](bug-given-up-record-returns.md). |
+| `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bugs/upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. Two independent checks found that right. |
+| `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bugs/damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. Stricter, says an independent check, but it needs root. |
+| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for the offsets that are served, and **weaker** for the disks, say two independent checks, by reading. In a compacted topic [clients can still see the difference](bugs/given-up-record-returns.md). |
 
 ## Leaps of the clocks
 
@@ -697,7 +697,7 @@ The author listed these. An independent check found the first justified, and gav
 
 | Test | Change, and why |
 |---|---|
-| `a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted` | It passes days by setting all clocks, [which brokers now doubt](bug-clocks-wrong-together.md). It confirms each date, since nothing would be purged otherwise. |
+| `a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted` | It passes days by setting all clocks, [which brokers now doubt](bugs/clocks-wrong-together.md). It confirms each date, since nothing would be purged otherwise. |
 | `a_leap_is_believed_once_it_has_stood_for_as_long_and_a_way_back_is_no_leap` | That rule is gone. The tests in `leaps.rs` demand that the doubt lasts. |
 | `open_bugs::clocks_wrong_together` and `open_bugs::clocks_behind_together` | Their stories hold, and have moved to `deletion.rs`. The first name now has clocks that are wrong from the founding. |
 
@@ -726,7 +726,7 @@ The two excuses of `has_successor` stay as they were. One change is **weaker in 
 
 ## The heir that hears no metadata
 
-The check of admissions now excuses a late `add` by a former holder that is on record as demoted for receiving no metadata. It had [demanded more than the guarantees do](bug-late-add-of-fenced-heir.md).
+The check of admissions now excuses a late `add` by a former holder that is on record as demoted for receiving no metadata. It had [demanded more than the guarantees do](bugs/late-add-of-fenced-heir.md).
 It is **weaker by that one case, and rightly,** says an independent check, by reading. The guarantees at `d6bdc8e` already said that a broker does not wait "for one that is demoted because it receives no metadata", and that such a broker's `add` "can still draw clients away".
 The excuse holds only for a former holder. It goes by the controller's record, and does not ask whether the run gave cause for that demotion.
 
@@ -734,21 +734,21 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `operators::so_is_a_commit_that_arrives_ahead_of_its_close` | It was expected to fail. It demanded that a commit be dropped whose client still waited and had committed nothing since, which no broker can tell from any other. Now a commit arrives a second late, after a later one, and its close 50 ms behind it. | The old test was wrong, and the new one has the same demand for the story of [the bug](bug-abandoned-commit.md), says an independent check, by reading. It is **narrower than the bug:** the old story had no close at all, and this one's comes well within the 500 ms that the fix waits. Its passing says nothing of a close that is later, or lost. |
-| `a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have` | A log with epoch 1 up to offset 10, and then epoch 4, was doubted from 0. It is now doubted from 10, since [every epoch of the leader is on record](bug-false-loss-alarms.md). | As strict, says an independent check, by reading. Both logs have epoch 1 up to 10, and one leader wrote all of that. The demand is still an exact offset, and all of epoch 4 is still doubted. |
+| `operators::so_is_a_commit_that_arrives_ahead_of_its_close` | It was expected to fail. It demanded that a commit be dropped whose client still waited and had committed nothing since, which no broker can tell from any other. Now a commit arrives a second late, after a later one, and its close 50 ms behind it. | The old test was wrong, and the new one has the same demand for the story of [the bug](bugs/abandoned-commit.md), says an independent check, by reading. It is **narrower than the bug:** the old story had no close at all, and this one's comes well within the 500 ms that the fix waits. Its passing says nothing of a close that is later, or lost. |
+| `a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have` | A log with epoch 1 up to offset 10, and then epoch 4, was doubted from 0. It is now doubted from 10, since [every epoch of the leader is on record](bugs/false-loss-alarms.md). | As strict, says an independent check, by reading. Both logs have epoch 1 up to 10, and one leader wrote all of that. The demand is still an exact offset, and all of epoch 4 is still doubted. |
 | The simulator's check of committed offsets (`check/bookmarks.rs`) | It is the same as at `d6bdc8e`. The seeds' committers now leave a late commit behind after 5% of their commits. | As strict, says an independent check, by reading. But it excuses a return to any commit that got no answer, as it always did, and every late commit is one. So the seeds cannot show that the fix of late commits works, and more offsets fall under that excuse. |
 
 ## The emptied batch at a partition's end
 
 `fetch::a_quiet_compacted_partition_never_ends_in_an_emptied_batch` was expected to fail. It demanded that no client ever get only a batch without records, but that batch is what brings most clients to the end.
-[The bug](bug-empty-last-batch.md) was that kafka-go got it. `fetch::kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_end` makes the same demand for kafka-go's fetch, and the opposite one for others.
+[The bug](bugs/empty-last-batch.md) was that kafka-go got it. `fetch::kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_end` makes the same demand for kafka-go's fetch, and the opposite one for others.
 So it is **narrower.** An independent check read it, and found that justified.
 
 ## Cases that were changed after they were written
 
 | Case | Change, and why |
 |---|---|
-| `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bug-abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
+| `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bugs/abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
 | `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Fair, says an independent check: the writes under way may be stored. |
 | `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. As strict, says an independent check, though another wording would pass unseen. |
 | `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
@@ -757,15 +757,15 @@ So it is **narrower.** An independent check read it, and found that justified.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The storm's census | It asked one broker after another, so on a busy machine it [compared answers from before and after a refill](bug-census-disagrees.md). It now asks all at once. | As strict, says a second reader, who did not run it. The questions, the 15 s and the check are the same, and a difference that lasts still fails. More rounds fit into the 15 s, so one that comes and goes has more chances to pass. |
-| `overdue_writes_time_out` | It was made to excuse a fenced replica also if the run had cut its leader off. | Wider than needed, says a second reader, and **taken back.** Metadata listed that replica as in sync, and [the broker's answer now agrees with that](bug-overdue-write-blames-replicas.md). |
+| The storm's census | It asked one broker after another, so on a busy machine it [compared answers from before and after a refill](bugs/census-disagrees.md). It now asks all at once. | As strict, says a second reader, who did not run it. The questions, the 15 s and the check are the same, and a difference that lasts still fails. More rounds fit into the 15 s, so one that comes and goes has more chances to pass. |
+| `overdue_writes_time_out` | It was made to excuse a fenced replica also if the run had cut its leader off. | Wider than needed, says a second reader, and **taken back.** Metadata listed that replica as in sync, and [the broker's answer now agrees with that](bugs/overdue-write-blames-replicas.md). |
 | `open_bugs::starved_failover_is_late` | It is expected to fail, and demanded a mean of 6 s over eight runs. The mean lies so near 6 s that it passed with two of five deals of the dice. It now demands 6 s of every run, as the promise does. | It matches the promise, says an independent check, though as an expected failure it is now easier to satisfy. |
 | Two cases whose set-up did not get through on a starved machine | Only the set-up has changed. | As strict, says an independent check. |
 | The code of a loading coordinator's heartbeat, the checksums of `format.rs`, and one error in `access.txt` | They follow the fixes that changed those. | Equally exact, says the same check. |
 | `two-of-three-return-in-vain` | It is expected to fail, and is now marked `luck`, since it holds if a slow controller fences two brokers in one decision. | **Weaker,** says the same check: CI accepts either verdict, and no other test shows that bug. |
-| The controller's `check_change`, and one assertion on a single copy | They demanded a step of one epoch, and now allow [the skip](bug-two-histories-one-epoch.md) in an election among restarted replicas. | Fair, says an independent check. |
+| The controller's `check_change`, and one assertion on a single copy | They demanded a step of one epoch, and now allow [the skip](bugs/two-histories-one-epoch.md) in an election among restarted replicas. | Fair, says an independent check. |
 | `a_copy_whose_lost_end_has_replaced_nothing_is_only_cut` | It is new with its fix, and was then given a compaction lag, so that no pass covers the lost end. | **Narrower,** says an independent check. |
-| `a_far_client_does_not_wait_a_round_trip_for_each_change` | It is new with its fix. Its broker now looks every 50 ms, as a real one does, since one that does not look [counts as frozen](bug-stale-proof-after-a-freeze.md). | Fair, says an independent check, by reading. |
+| `a_far_client_does_not_wait_a_round_trip_for_each_change` | It is new with its fix. Its broker now looks every 50 ms, as a real one does, since one that does not look [counts as frozen](bugs/stale-proof-after-a-freeze.md). | Fair, says an independent check, by reading. |
 
 ## Turns on a starved machine
 
@@ -773,7 +773,7 @@ So it is **narrower.** An independent check read it, and found that justified.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Acceptable, says an independent check, by reading: no test is changed, and none can hang. But crowding is how [a late failover](bug-starved-failover-is-late.md) was found, so that cover is lost on a starved machine. |
+| Every fault test, and every test of `processes` that makes a folder | It begins only when the machine has room, at most one in a second. No limit, timing, load, seed or assertion has changed, and nothing is repeated or skipped. But the tests were each other's noise, and **there is now less of that:** on a starved machine two or three run at once, and on any machine they no longer all start together. | Acceptable, says an independent check, by reading: no test is changed, and none can hang. But crowding is how [a late failover](bugs/starved-failover-is-late.md) was found, so that cover is lost on a starved machine. |
 | The expected failures | Those that must not hold run first, and those marked `luck` afterwards, ten at a time as before. | As strict, says the same check. |
 
 ## The eight roots
@@ -804,7 +804,7 @@ An independent check read the differences of the test folders, the cases, the st
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bug-drained-broker-rejoins.md). It must now stay drained until that is cancelled. | As strict, for the opposite demand. (An independent check, by reading.) |
+| `a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins` | It demanded that the broker return undrained, which is [the bug](bugs/drained-broker-rejoins.md). It must now stay drained until that is cancelled. | As strict, for the opposite demand. (An independent check, by reading.) |
 | `a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log` | If the followers registered first, its premise held 2 ms after the crash, for the leader's dead run, and its 5 s began 4 s early. The premise now needs the new run. | As strict: the premise is narrower, and the limits stay. (An independent check, by reading.) |
 | `long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk` | Its flood asks for a missing topic, which now has an event. Every other event still fails it. | As strict. (An independent check, by reading.) |
 | `a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy` | It lowered the limit on one log's cold reads to one, and that limit is gone. It now lowers that on all logs' to one. | As strict. (An independent check, by reading.) |
@@ -837,7 +837,7 @@ The first five rows are from the diffs since `cfeff3c`. [Generations](generation
 | The seeds' stories after the storm | Their topics inherited a storm's `log.retention.bytes` or `log.cleanup.policy`, and rightly lost records (seeds 97 and 1574). They now set both. The late mount also sets `min.insync.replicas`, since it writes while a broker is down (9455). | Fair: seed 5304 showed the same. (An independent check, by reading.) |
 | The seeds' 15 s | A broker whose metadata had been 30 s late was still sent those messages after a reboot, and so heard dead voters (3610, 4140, 4297, 4364 and 5080). For a later run, the time now counts from the last of them. Nor does it count while a voter awaits adoption (1047). | **Weaker,** but only for messages that no real connection delivers. Without it, 3 of 1,500 seeds failed [despite a fix](check-of-waits-and-histories.md#found). (An independent check, by reading.) |
 | The seeds' audit of retention | All clocks were 25 days behind and then parted, and healing left two wrong (1003). The brokers rightly kept that date. In just that state the audit sets the clocks, and begins again. | Fair, though it goes partly by what brokers believe. It shows that wrong clocks can delay a deletion. (An independent check, by reading.) |
-| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bug-retry-across-a-change-of-form.md). | Fair: each excuse is tied to that machine or topic. (An independent check, by reading.) |
+| The seeds' producer | It bears a retriable word of a gap from a reverted machine (1206). It bears an unknown outcome if its topic has left a codec, [as documented](bugs/retry-across-a-change-of-form.md). | Fair: each excuse is tied to that machine or topic. (An independent check, by reading.) |
 | The seeds' survivors | Both in-sync disks forgot unseen, and a replica that was out of sync had a record which it did not know to be committed (8752). Nothing promises that it is served. It must still be set aside. | Fair: it narrows only a demand that `cfeff3c` did not make. (An independent check, by reading.) |
 | `a_client_that_has_read_its_offsets_…_is_sent_no_probe` | It counted the other connection's probes too, and that one does not shake hands. | As strict. (An independent check, by reading.) |
 | `a_drained_broker_that_was_forgotten_…` | It could send its last command to that broker before it took clients. It now waits for that. | As strict. (An independent check, by reading.) |
@@ -909,7 +909,7 @@ with its old faults and no added pause. The case and the two scripts of the four
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | Not yet checked. |
-| `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bug-narrow-link-is-found-late.md).** | Not yet checked. |
+| `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bugs/narrow-link-is-found-late.md).** | Not yet checked. |
 
 ## What we learnt
 

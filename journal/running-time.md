@@ -4,7 +4,7 @@
 
 A record aged by its timestamp and by the date on which most voters' clocks agreed ([deletion](deletion.md)). Three runs on real processes lost 100 records each, which were at most minutes old:
 all clocks were ahead from the founding; all leapt 4,000 s while one broker restarted; and one producer's clock was eight days behind.
-[The doubt about leaps](bug-clocks-wrong-together.md) had been mended five times. It made every outage of an hour need an operator, and it could not help with the first or the third, since those look just like a backfill.
+[The doubt about leaps](bugs/clocks-wrong-together.md) had been mended five times. It made every outage of an hour need an operator, and it could not help with the first or the third, since those look just like a backfill.
 
 ## The options
 

@@ -196,7 +196,7 @@ A first try gave an address that had been quiet a head start of twelve quanta. T
 The cause was that a flood's connections kept their places among those who log in, for as long as they stayed. No login takes more than five requests, so a
 stranger's connection that has made more now stands in one line with all others that have. In the model, a login beside 2,000 such connections then takes under
 50 ms. That does not help until each has made its five, nor against a flood that connects anew every time. With a release build on a quiet machine, the longest logins of three runs then
-took 0.36, 0.11 and 0.28 s. The build before was not measured so. In CI that test allows [4 s](bug-login-test-is-weaker.md). It prints the time:
+took 0.36, 0.11 and 0.28 s. The build before was not measured so. In CI that test allows [4 s](bugs/login-test-is-weaker.md). It prints the time:
 
     cargo test --release -p shoal --test processes -- --nocapture strangers_at_thousands
 

@@ -113,5 +113,5 @@ which offset. The floor reaches no further than that (`Floor::reach`), and the s
 | A floor applies only to a log that has its epoch | An old disk that is merely behind would bring deleted records back. |
 
 Where it cannot be told, records are kept. A disk that is merely behind, from before a forced election, does not apply a later floor by itself. It learns the start from its
-leader. If it was forced to lead instead, the deleted records that it held returned, [until that was mended](bug-deleted-records-return-after-two-overrides.md). An election's floor (`floors::even_out`) names a stamp, so it too spares the records from
+leader. If it was forced to lead instead, the deleted records that it held returned, [until that was mended](bugs/deleted-records-return-after-two-overrides.md). An election's floor (`floors::even_out`) names a stamp, so it too spares the records from
 before a forced election if none has been written since. The replicas then agree on the higher start in their sessions.

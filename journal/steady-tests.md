@@ -33,7 +33,7 @@ Parts of the suites were also run again and again, at loads of 100 to 220:
 | Tests | Runs | Failed |
 |---|--:|---|
 | 14 fault tests: `heavy`, `load`, `refusal`, the slow network, the dead clients, and five that had failed once or were restored | 8 | `writes_that_wait_in_line…` twice |
-| That test, with traces | 5 | Once. It was [a bug](bug-shedding-never-begins.md). |
+| That test, with traces | 5 | Once. It was [a bug](bugs/shedding-never-begins.md). |
 | That test, with three forms of the fix | 12, 18 and 12 | None |
 | Seven tests of floods and bombs | 8 | None |
 | Eight fault tests of losses, deletion, damage and fences | 12 | None |
@@ -45,14 +45,14 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | Commit | The machine | Verdict |
 |---|---|---|
 | `4d73120` | Beside builds and other tests, at a load of up to 315 | **Failed:** the deaf broker took 8.4 s, while turns of the control threads waited up to 0.5 s for a core. We ended the run after the tests on processes. |
-| `835c4c2` | Beside storms and audits | **Failed:** a consumer group, by [a bug](bug-lost-assignment.md) that is now fixed |
-| `26eda01` | Beside two storms and two audits | **Failed:** behind the proxy, one consumer of franz-go waited 11.3 s, where 10 s are allowed. [That is now fixed.](bug-franz-go-waits.md) |
+| `835c4c2` | Beside storms and audits | **Failed:** a consumer group, by [a bug](bugs/lost-assignment.md) that is now fixed |
+| `26eda01` | Beside two storms and two audits | **Failed:** behind the proxy, one consumer of franz-go waited 11.3 s, where 10 s are allowed. [That is now fixed.](bugs/franz-go-waits.md) |
 | `26eda01` | The same, for its first half | **Failed:** a crowd's topic was made while a broker lagged. [The test now waits for its premise.](replaced-tests.md#a-crowd-that-missed-a-broker) We ended the run after the tests on processes. |
 | `762b891` | Quiet during the tests on real processes | Passed, in 713 s |
 | `51b49a6` | Quiet | Passed, in 718 s |
 | `51b49a6` | Quiet | Passed, in 721 s |
 | `cc560b7` | Beside two storms, two audits and 16 threads of seeds, at a load of up to 231 | Passed, in 1,067 s |
-| `8dca57b` | Beside a storm and 32 threads of seeds | **Failed:** [the deaf broker took 7.0 s](bug-starved-failover-is-late.md) |
+| `8dca57b` | Beside a storm and 32 threads of seeds | **Failed:** [the deaf broker took 7.0 s](bugs/starved-failover-is-late.md) |
 | `8dca57b` | Beside cases and builds | Passed, in 799 s. A third run was ended at its start. |
 | `eaaf552` | Beside one storm | Passed, in 784 s |
 | `eaaf552` | Quiet | Passed, in 768 s |
@@ -65,7 +65,7 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `4b8d4a2` | Nothing else ran, but the machine's host was short of CPU | **Failed:** 24 fault tests, nearly all begun in the same minute, with turns of the control threads of up to 4 s. The build took twice as long as usual, and soon afterwards the host was seen to take 28% of the processors' time. Every other test passed, and the seeds and the expected failures were not reached. |
 | `4b8d4a2`, the fault tests alone | The same, and the host took 84% of that time | **Failed** widely, and was ended after 470 s. |
 | `c03b879` | CI's own run, on the same starved host | **Failed:** 30 fault tests. Tests now [wait for room](#a-test-begins-when-there-is-room). |
-| `7edeb7a` | Beside builds and checks, with about 20% of the time stolen | **Failed** after 2,840 s, in seed 1617, by [a bug](bug-slow-answers-stamp-early.md) that is now fixed. Every test before the seeds had passed. |
+| `7edeb7a` | Beside builds and checks, with about 20% of the time stolen | **Failed** after 2,840 s, in seed 1617, by [a bug](bugs/slow-answers-stamp-early.md) that is now fixed. Every test before the seeds had passed. |
 | `debb267` | Beside five checks and the next run | Passed, in 1,942 s |
 | `e9dfa46` | The same | Passed, in 1,425 s |
 | `2b8067b` | | One run was ended at its start, for the next commit. Another had not ended when this was written, and the last commit's runs came later still. |
@@ -80,7 +80,7 @@ So the suite has passed beside other work, but not yet five times out of five. M
 | `228b258`, with a higher priority | **Failed:** the same two, and a planted bug that no longer applied |
 | `eaaf552`, from a fresh clone, at a load of up to 518 | **Failed:** six tests with limits of time |
 | `15fb06d`, at a load of over 100 | **Failed:** three of `stock_clients`, whose binary lay in a folder that they hide; the making of a topic timed out; and `load::a_broker_that_leads_all…`, whose busy broker was found to lag. It was ended early. |
-| After `4dfaef2`, at a load of about 170 | **Failed:** `losses::a_copy_that_was_rebuilt_elsewhere…`, which was replaced; `useless::when_every_disk_crawls…`, by a new rule that was mended; two pinned seeds; and one franz-go producer waited 10.02 s, probably by [unlisted-client-waits](bug-unlisted-client-waits.md). |
+| After `4dfaef2`, at a load of about 170 | **Failed:** `losses::a_copy_that_was_rebuilt_elsewhere…`, which was replaced; `useless::when_every_disk_crawls…`, by a new rule that was mended; two pinned seeds; and one franz-go producer waited 10.02 s, probably by [unlisted-client-waits](bugs/unlisted-client-waits.md). |
 | After `d8360cb`, beside builds and seeds | **Failed:** the first two of those again, before their fixes, and `load::a_broker_that_leads_all…`, whose busy broker lagged again. **Nothing was changed for that one,** so it can still fail on saturated cores. |
 
 ## A starved run
@@ -121,7 +121,7 @@ These runs were of all fault tests but those of `stock_clients`. The first two w
 | With two rounds of syncs, on all cores | 10 | Builds and another suite, at a load of up to 385 | 365 | One of 129: the controller that stutters was not singled out |
 
 In the second, the suite had far less than half of its cores. The three of `slow` never saw their victim singled out, which is right when all are slow. Two of the 100 live clients among the dead ones got no tickle,
-probably since the broker had [not yet accepted them](bug-unlisted-client-waits.md). And `shortening_retention_frees_disks…` had its last write stored twice, which was [the test's fault](replaced-tests.md#scripts-that-leant-on-their-dice-and-the-rigs-routers).
+probably since the broker had [not yet accepted them](bugs/unlisted-client-waits.md). And `shortening_retention_frees_disks…` had its last write stored twice, which was [the test's fault](replaced-tests.md#scripts-that-leant-on-their-dice-and-the-rigs-routers).
 
 The second round of syncs does not hide a slow broker. We ran the tests of `slow` 18 times with the brokers of `51b49a6`, and beside them 18 times with those of `d3424a6`, at loads of 150 to 280. Six of the former failed, and two of the latter.
 Where they passed, both took about as long to relieve the victim: 4 to 6 s when the machine was least busy, and mostly 30 s or more otherwise.
@@ -170,11 +170,11 @@ upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and thre
 | `nor_does_one_that_takes_long_to_compact` | 18 of 20 | Its consumer read from the old leader, before the handover. | It waits for the new one. |
 | `half_a_year_of_use…` | 2 of 8 | It compared the greatest of two swinging counts of files. | Replaced, 0 of 20 |
 | `a_change_of_voters_is_finished…` | 4 of 20 | It could send the drain to the broker without power. | Replaced, 0 of 20 |
-| `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bug-last-second-cut-without-alarm.md). | Unchanged, and 0 of 20 since that bug was fixed |
+| `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bugs/last-second-cut-without-alarm.md). | Unchanged, and 0 of 20 since that bug was fixed |
 | `a_machine_that_is_reverted_with_its_memory…` | 4 of 30 | The check of trusted replicas may look before the reverted run has been noticed. | That check now passes over such a run. |
 | `a_broker_puts_a_lost_address_back…` | 1 of 20 | The interface may go while a hook runs, and that failure is rightly an event. | It now waits until no hook runs. |
-| `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged, and 0 of 50 since [the witnesses' waits changed](bug-starved-failover-is-late.md) |
-| `a_new_controller_is_not_deposed…` | 1 of 8 | [A bug](bug-busy-controller-is-deposed.md) | Fixed, and 0 of 25 |
+| `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged, and 0 of 50 since [the witnesses' waits changed](bugs/starved-failover-is-late.md) |
+| `a_new_controller_is_not_deposed…` | 1 of 8 | [A bug](bugs/busy-controller-is-deposed.md) | Fixed, and 0 of 25 |
 
 `slow_voters_demote_nobody` gave the same verdict with all 20.
 
@@ -189,14 +189,14 @@ They are now boxed, and it takes 105 MB. That costs one more pointer to follow f
 
 ## What can still fail by chance
 
-- **A client that connects to a stalled broker just before the power fails [gets no tickle](bug-unlisted-client-waits.md).** The stall must now outlast 40 ms. A quiet Java producer in `stock_clients` once waited 38 s.
-- **Sarama threw one EOF** behind the proxy in that run. [The proxy's resets](bug-franz-go-waits.md) may have cured that, but we never saw it again, with or without them.
+- **A client that connects to a stalled broker just before the power fails [gets no tickle](bugs/unlisted-client-waits.md).** The stall must now outlast 40 ms. A quiet Java producer in `stock_clients` once waited 38 s.
+- **Sarama threw one EOF** behind the proxy in that run. [The proxy's resets](bugs/franz-go-waits.md) may have cured that, but we never saw it again, with or without them.
 - **Three tests of `slow`** wait 43 to 47 s of their 60, nearly all of it for a probation and a hold-down of 40 s. A lag verdict on the same broker rightly begins that hold-down anew, and would fail them. We have not seen one.
   They also fail if all three brokers are starved so that the victim does not stand out.
-- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and [longer where control threads wait for a core](bug-starved-failover-is-late.md).
+- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and [longer where control threads wait for a core](bugs/starved-failover-is-late.md).
 - **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved.
-- **`voters_that_answer_in_bursts_elect…`** gives one verdict at each commit, and failed with 2 of 24 other dice [before a fix](bug-rivals-both-make-way.md). The slowest of 600 like stories now takes 14.1 s of the 15, so rare dice can probably still fail it.
-- **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
+- **`voters_that_answer_in_bursts_elect…`** gives one verdict at each commit, and failed with 2 of 24 other dice [before a fix](bugs/rivals-both-make-way.md). The slowest of 600 like stories now takes 14.1 s of the 15, so rare dice can probably still fail it.
+- **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bugs/librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 
 ## Failures that were seen once at `a6a1108`

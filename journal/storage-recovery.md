@@ -42,7 +42,7 @@ The last needs two checkpoints in a row to be cut short, which the script never 
 
 ## Limits
 
-- After a crash, damage to the very last frame looks like a torn write, unless it holds records of a single copy and so [has a receipt](bug-last-write-damaged.md). Its bytes are kept.
+- After a crash, damage to the very last frame looks like a torn write, unless it holds records of a single copy and so [has a receipt](bugs/last-write-damaged.md). Its bytes are kept.
 - Damage inside a segment or a shared file is found only by reading it. A scrub does so, five minutes after a start and an hour after its
   last pass, at up to 2 MB/s: 200 GB take more than a day.
 - If both copies of the checkpoint are bad, the store starts empty and renames its segments to `*.lost`.

@@ -151,7 +151,7 @@ broker that stalls for two seconds. HAProxy's agent checks would be safer still,
 After a reload, HAProxy's old worker keeps its connections but runs no checks. With a reload before the loss, producers waited until the rack was back, and consumers up to 60 s. TCP keepalives
 towards the brokers would free them without touching healthy connections, but that is a second detector again, and a packet a second on each of a million connections. We chose `hard-stop-after 1s`, so a reload costs every client its connections once.
 The four libraries of the tables rode through that without an error. kafka-go's consumers each reported a failed commit.
-Those connections now [end in a reset](bug-franz-go-waits.md), which an idle client notices.
+Those connections now [end in a reset](bugs/franz-go-waits.md), which an idle client notices.
 
 ### A fenced broker's port
 

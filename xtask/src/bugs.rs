@@ -66,15 +66,16 @@ impl Left {
 
 pub fn list() -> Result<()> {
     let mut bugs = Vec::new();
-    for file in fs::read_dir(root().join("journal"))? {
+    for file in fs::read_dir(root().join("journal/bugs"))? {
         let path = file?.path();
-        let Some(name) = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix("bug-")) else {
+        let Some(name) = path.file_stem().and_then(|stem| stem.to_str()).filter(|name| *name != "README")
+        else {
             continue;
         };
         bugs.push(Bug::read(name, &fs::read_to_string(&path)?).with_context(|| format!("in {path:?}"))?);
     }
     bugs.sort_by(|a, b| a.name.cmp(&b.name));
-    replace(&root().join("journal/bugs.md"), "## Fixed", &index(&bugs)?)?;
+    replace(&root().join("journal/bugs/README.md"), "## Fixed", &index(&bugs)?)?;
     replace(&root().join("docs/known-issues.md"), "## ", &known_issues(&bugs)?)
 }
 
@@ -113,7 +114,7 @@ fn index(bugs: &[Bug]) -> Result<String> {
         let mut section = format!("## {heading} ({})\n\n", bugs.len());
         for (kind, heading) in KINDS {
             let names = bugs.iter().filter(|bug| bug.kind == kind).map(|bug| &bug.name);
-            let links = Vec::from_iter(names.map(|name| format!("[{name}](bug-{name}.md)")));
+            let links = Vec::from_iter(names.map(|name| format!("[{name}]({name}.md)")));
             if !links.is_empty() {
                 writeln!(section, "{}.", wrapped(format!("- **{heading}:**"), &links.join(", ")))?;
             }
@@ -142,7 +143,7 @@ fn known_issues(bugs: &[Bug]) -> Result<String> {
                 if let Some(Left { what, .. }) = left.as_ref().filter(|left| left.occasion == occasion) {
                     let harm =
                         if kind == "E" { String::new() } else { format!(" ({})", harm.to_lowercase()) };
-                    writeln!(section, "- [{name}](../journal/bug-{name}.md){harm}: {what}")?;
+                    writeln!(section, "- [{name}](../journal/bugs/{name}.md){harm}: {what}")?;
                 }
             }
         }

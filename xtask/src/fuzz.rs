@@ -47,7 +47,7 @@ pub fn fuzz(arguments: &[String]) -> Result<()> {
     }
     ensure!(
         clean,
-        "the fuzzer found something; once it is fixed, keep its input in crates/fuzz/findings/TARGET"
+        "the fuzzer found something; once it is fixed, keep its input in testing/fuzz/findings/TARGET"
     );
     Ok(())
 }

@@ -23,24 +23,24 @@ name a task:
   cargo xtask fetch            only fetch what the tests need
   cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
-  cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see cases/cases)
-  cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bug-*.md
+  cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see lab/cases/cases)
+  cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bugs/*.md
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
-  cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
+  cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
                                (with `--share K/N` first, N runs divide the bugs among them)
-  cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
+  cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
-  cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see yardstick/README.md)
+  cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)
   cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/endurance.md)";
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";
-/// The first whole version, as in `yardstick/series.py`.
+/// The first whole version, as in `lab/yardstick/series.py`.
 const BASELINE: &str = "6c9468c";
 const LAST_RELEASE: &str = "cfeff3c";
 
@@ -65,13 +65,13 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, [])) if task == "package" => package::package().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
-        Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
+        Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => capacity(rest),
-        Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
-        Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
-        Some((task, rest)) if task == "backlog" => measure_with_librdkafka("yardstick/backlog", rest),
-        Some((task, rest)) if task == "endure" => measure_with_librdkafka("scale/endure", rest),
+        Some((task, rest)) if task == "neighbours" => measure("lab/yardstick/neighbours", rest),
+        Some((task, rest)) if task == "scale" => measure("lab/scale/scale", rest),
+        Some((task, rest)) if task == "backlog" => measure_with_librdkafka("lab/yardstick/backlog", rest),
+        Some((task, rest)) if task == "endure" => measure_with_librdkafka("lab/scale/endure", rest),
         Some((task, rest)) if task == "retention" => retention(rest).map(|()| ExitCode::SUCCESS),
         _ => bail!(USAGE),
     }
@@ -84,7 +84,7 @@ fn run_cases(arguments: &[String]) -> Result<()> {
 }
 
 fn cases(binary: &str) -> Command {
-    let mut command = Command::new(root().join("cases/cases"));
+    let mut command = Command::new(root().join("lab/cases/cases"));
     command.arg(root().join(binary)).env("PYTHONPATH", root().join("target/python-client"));
     command
 }
@@ -107,19 +107,19 @@ fn compare(arguments: &[String]) -> Result<ExitCode> {
     if given("run") && !given("--baseline") {
         build_commit(BASELINE, "target/baseline")?;
     }
-    measure("yardstick/compare", arguments)
+    measure("lab/yardstick/compare", arguments)
 }
 
 /// Unless systems are named, it compares the last release with the working tree.
 fn capacity(arguments: &[String]) -> Result<ExitCode> {
     if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
-        return measure("yardstick/capacity", arguments);
+        return measure("lab/yardstick/capacity", arguments);
     }
     let folder = format!("target/{LAST_RELEASE}");
     build_commit(LAST_RELEASE, &folder)?;
     let systems =
         [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
-    measure("yardstick/capacity", &[&systems, arguments].concat())
+    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
 }
 
 /// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.

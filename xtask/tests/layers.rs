@@ -18,9 +18,16 @@ fn rows() -> BTreeMap<String, usize> {
     cells.enumerate().flat_map(names).collect()
 }
 
+/// The folder of every crate, whether it ships or tests.
+fn folders() -> BTreeMap<String, PathBuf> {
+    let entries = ["crates", "testing"].into_iter().flat_map(|top| fs::read_dir(root().join(top)).unwrap());
+    let named = entries.map(Result::unwrap).map(|it| (it.file_name().into_string().unwrap(), it.path()));
+    named.filter(|(_, folder)| folder.join("Cargo.toml").exists()).collect()
+}
+
 /// Tests may use anything, so their dependencies are left out.
 fn dependencies(name: &str) -> Vec<String> {
-    let manifest = fs::read_to_string(root().join("crates").join(name).join("Cargo.toml")).unwrap();
+    let manifest = fs::read_to_string(folders()[name].join("Cargo.toml")).unwrap();
     let section = manifest.lines().skip_while(|line| *line != "[dependencies]").skip(1);
     let lines = section.take_while(|line| !line.starts_with('['));
     lines.filter_map(|line| Some(line.split(['.', ' ']).next()?.to_owned())).collect()
@@ -28,11 +35,7 @@ fn dependencies(name: &str) -> Vec<String> {
 
 #[test]
 fn the_table_names_every_crate() {
-    let folders = fs::read_dir(root().join("crates")).unwrap();
-    let mut crates: Vec<_> =
-        folders.map(|folder| folder.unwrap().file_name().into_string().unwrap()).collect();
-    crates.sort();
-    assert_eq!(crates, Vec::from_iter(rows().into_keys()));
+    assert_eq!(Vec::from_iter(folders().into_keys()), Vec::from_iter(rows().into_keys()));
 }
 
 #[test]

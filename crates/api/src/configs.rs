@@ -1,10 +1,10 @@
 //! The things that Kafka's config APIs address, and their keys. The cluster's settings are Kafka's
 //! "default broker"; a single broker shows them too, and has none of its own to change.
 
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{
     Broker, ConfigKey, ConfigKind, Image, Operation, Settings, Topic, TopicConfig, TopicDefault,
 };
-use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 use crate::security::Rights;

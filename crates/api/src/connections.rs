@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
+use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
-use shoal_wire::{Encodable, Header, Writer};
 
 use crate::admin::unconfirmed;
 use crate::alarms::Alarms;

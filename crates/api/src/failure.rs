@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use shoal_base::BatchError;
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::RefusalKind;
 use shoal_records::RecordError;
 use shoal_replication::Refusal;
-use shoal_wire::{ErrorCode, StrBytes};
 
 pub const EVICTED_MESSAGE: &str = "This batch may or may not have been stored: the broker no longer knows \
     what this producer wrote. It was evicted (see producer.state.max.bytes), or its last records were deleted.";

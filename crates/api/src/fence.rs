@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, mark};
 use shoal_groups::{Doubt, Sender, Tick};
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::Fenced;
-use shoal_wire::messages::ApiKey;
 
 use crate::{ConnectionId, Request};
 

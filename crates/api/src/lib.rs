@@ -36,10 +36,10 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_groups::Coordinator;
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, QuorumStatus, Reply, Warrant};
 use shoal_replication::{Notice, Replicas};
-use shoal_view::{Load, Meter, Modes};
-use shoal_wire::messages::ApiKey;
+use shoal_status::{Load, Meter, Modes};
 
 use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::{MetadataCache, MissingTopics};
@@ -55,7 +55,7 @@ pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
-pub use shoal_wire::Malformed;
+pub use shoal_kafka_codec::Malformed;
 pub use table::supported_versions;
 
 /// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
@@ -95,7 +95,7 @@ pub struct Troubles {
     pub without_udp: Vec<BrokerId>,
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
-    pub busiest: Option<shoal_view::Busiest>,
+    pub busiest: Option<shoal_status::Busiest>,
 }
 
 pub struct Api {

@@ -5,10 +5,10 @@
 
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{Absence, Admin, Image, Operation, QuorumStatus};
-use shoal_view::{Happening, Leaderless, Question, Status, Viewpoint};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
+use shoal_status::{Happening, Leaderless, Question, Status, Viewpoint};
 
 use crate::admin::{EchoNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};

@@ -4,9 +4,9 @@ use std::fmt;
 
 use bytes::Bytes;
 use shoal_base::prefetch_value;
+use shoal_kafka_codec::messages::ApiKey;
+use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
 use shoal_replication::Replicas;
-use shoal_wire::messages::ApiKey;
-use shoal_wire::{Decoded, Header, Malformed, Reader};
 use smallvec::SmallVec;
 
 use crate::admin::EchoNeed;

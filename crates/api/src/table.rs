@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use shoal_base::Version;
-use shoal_wire::messages::*;
-use shoal_wire::{Decoded, Header, Malformed};
+use shoal_kafka_codec::messages::*;
+use shoal_kafka_codec::{Decoded, Header, Malformed};
 
 use crate::data::Produce;
 use crate::groups::Signed;
@@ -103,7 +103,7 @@ impl Entry {
 }
 
 /// An API whose requests the library decodes.
-const fn entry<R: shoal_wire::Request + Handler + 'static>(versions: RangeInclusive<i16>) -> Entry {
+const fn entry<R: shoal_kafka_codec::Request + Handler + 'static>(versions: RangeInclusive<i16>) -> Entry {
     let parse: Parse = |request| {
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
@@ -112,7 +112,7 @@ const fn entry<R: shoal_wire::Request + Handler + 'static>(versions: RangeInclus
 }
 
 /// Likewise, for a handler that wants the client's name.
-const fn signed<R: shoal_wire::Request + 'static>(versions: RangeInclusive<i16>) -> Entry
+const fn signed<R: shoal_kafka_codec::Request + 'static>(versions: RangeInclusive<i16>) -> Entry
 where
     Signed<R>: Handler,
 {
@@ -125,12 +125,12 @@ where
     Entry { key: R::KEY, versions, since: Version::FIRST, longest_field: LONGEST_NAME, parse }
 }
 
-fn decode<R: shoal_wire::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
+fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
     if request.frame.len() > LONGEST_REQUEST {
         return Err(Malformed::LongRequest { limit: LONGEST_REQUEST });
     }
     let body = (request.keep)(request.body.rest());
-    shoal_wire::decode(body, request.header.version, request.longest_field)
+    shoal_kafka_codec::decode(body, request.header.version, request.longest_field)
 }
 
 pub(crate) fn find(header: Header) -> Option<&'static Entry> {

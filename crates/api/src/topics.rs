@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_base::{BrokerId, PartitionId};
+use shoal_kafka_codec::messages::{self, TopicName};
+use shoal_kafka_codec::{ErrorCode, Writer};
 use shoal_metadata::{Image, Partition, Topic};
-use shoal_wire::messages::{self, TopicName};
-use shoal_wire::{ErrorCode, Writer};
 use uuid::Uuid;
 
 use crate::failure::Failure;

@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
     OffsetFetchRequest,
 };
 use serde::Serialize;
-use shoal_view::{Question, UNLISTED_TAG};
+use shoal_status::{Question, UNLISTED_TAG};
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};

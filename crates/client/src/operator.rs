@@ -4,7 +4,7 @@ use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{ApiKey, EnvelopeRequest, EnvelopeResponse};
 use kafka_protocol::protocol::VersionRange;
 use serde::de::DeserializeOwned;
-use shoal_view::{Question, Status};
+use shoal_status::{Question, Status};
 use tokio::time::timeout;
 
 use crate::client::metadata_request;

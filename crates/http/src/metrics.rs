@@ -5,7 +5,7 @@ use std::fmt::{Display, Write};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use shoal_view::{BrokerState, Modes, Sample, Shedding, Status, Throttling, Waits};
+use shoal_status::{BrokerState, Modes, Sample, Shedding, Status, Throttling, Waits};
 
 use crate::machine;
 use crate::sampler::Snapshot;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use shoal_client::Group;
-use shoal_view::{Happening, Traffic};
+use shoal_status::{Happening, Traffic};
 
 use crate::sampler::Snapshot;
 use crate::survey::Survey;

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_view::{Sample, Status};
+use shoal_status::{Sample, Status};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, timeout};
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use shoal_client::{BrokerId, Client, Config, Groups, Security, Target};
-use shoal_view::{Question, Second, Traffic};
+use shoal_status::{Question, Second, Traffic};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::sleep;
 

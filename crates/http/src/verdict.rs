@@ -8,7 +8,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use shoal_base::{BrokerId, Work};
 use shoal_metadata::Duty;
-use shoal_view::Sample;
+use shoal_status::Sample;
 
 /// How old a sample may be. Each of the proxy's clients waits this much longer.
 pub const FRESH_FOR: Duration = Duration::from_millis(50);

@@ -8,8 +8,8 @@ use shoal_metadata::{
     Absence, Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
 };
 use shoal_replication::Inquiry;
+use shoal_status::Load;
 use shoal_storage::Health;
-use shoal_view::Load;
 
 pub enum ToData {
     /// The first comes once this run is registered.

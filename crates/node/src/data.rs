@@ -10,8 +10,8 @@ use shoal_base::{Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
 use shoal_replication::{self as replication, LinkId, Replicas};
+use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
-use shoal_view::Modes;
 
 use crate::{Config, FromData, Pressure, ToData};
 

@@ -32,8 +32,8 @@ pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{LARGEST_FRAME, LinkId};
+pub use shoal_status::{Load, Traffic};
 pub use shoal_storage as storage;
-pub use shoal_view::{Load, Traffic};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_node::{ControlInput, DataInput, Parsed};
-use shoal_view::Sample;
+use shoal_status::Sample;
 
 use crate::Error;
 use crate::data::Connection;

@@ -1,4 +1,4 @@
-//! Shows that the checks can fail: plants each bug of `xtask/bugs` in turn, and sees it caught.
+//! Shows that the checks can fail: plants each bug of `testing/planted` in turn, and sees it caught.
 //!
 //! A bug is a patch, applied to a scratch copy. So there is no switch in the source that could turn one on in a
 //! broker. The text above a patch may name what must catch it: see [`Catcher`].
@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use self::catcher::Catcher;
 use crate::root;
 
-const BUGS: &str = "xtask/bugs";
+const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
 const CLIENTS: [&str; 5] = ["go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
@@ -94,6 +94,7 @@ fn all_bugs() -> Result<Vec<String>> {
 fn copy_sources(scratch: &Path) -> Result<()> {
     let files = stdout_of(&mut git(&["ls-files", "--cached", "--others", "--exclude-standard"]))?;
     remove_leftovers(scratch, Path::new("crates"))?;
+    remove_leftovers(scratch, Path::new("testing"))?;
     for file in files.lines().map(Path::new) {
         let (Ok(source), copy) = (fs::read(root().join(file)), scratch.join(file)) else { continue };
         if fs::read(&copy).ok().as_ref() != Some(&source) {

@@ -80,7 +80,7 @@ pub fn audit(flags: &str) -> Result<Command> {
     if record.exists() {
         fs::remove_dir_all(record)?;
     }
-    Ok(python(&format!("audit/local.py --out target/audit {flags}")))
+    Ok(python(&format!("lab/audit/local.py --out target/audit {flags}")))
 }
 
 pub fn every_case() -> Result<Vec<Test>> {
@@ -90,10 +90,10 @@ pub fn every_case() -> Result<Vec<Test>> {
 fn cases(shoal: &str, selection: &str) -> Result<Vec<Test>> {
     let test = |name| Test {
         name: format!("cases {name}"),
-        command: python(&format!("cases/cases {shoal} {name}")),
+        command: python(&format!("lab/cases/cases {shoal} {name}")),
         proof: "\n1 passed, 0 failed",
     };
-    Ok(output(&mut python(&format!("cases/cases --list {selection}")))?.lines().map(test).collect())
+    Ok(output(&mut python(&format!("lab/cases/cases --list {selection}")))?.lines().map(test).collect())
 }
 
 /// One of the project's scripts and its arguments, with the Kafka client that `cargo xtask fetch` brings.

@@ -11,7 +11,7 @@ use super::all;
 use crate::{cargo, root, run, tools};
 
 /// Python in these folders is tests, which need no type annotations.
-const TESTS: [&str; 2] = ["cases", "crates"];
+const TESTS: [&str; 2] = ["lab/cases", "crates"];
 const NOT_SOURCE: [&str; 3] = [".git", "node_modules", "target"];
 
 /// Clippy gets a folder of its own, since it would otherwise wait for the build's lock.

@@ -41,7 +41,7 @@ pub fn long() -> Result<()> {
         catalogue::every_case().and_then(|cases| run_tests(cases, &[Clock::Real], &[])),
         fresh::fresh(&[]),
         catalogue::audit("").and_then(|mut audit| run(&mut audit)),
-        run(&mut catalogue::python("storm/storm target/release/shoal --minutes 30")),
+        run(&mut catalogue::python("lab/storm/storm target/release/shoal --minutes 30")),
         plant::plant(&[]),
     ])
 }

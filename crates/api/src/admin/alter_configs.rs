@@ -1,7 +1,7 @@
 //! AlterConfigs, which replaces all of a resource's configs.
 
-use shoal_wire::messages::alter_configs_response::AlterConfigsResourceResponse;
-use shoal_wire::messages::{AlterConfigsRequest, AlterConfigsResponse};
+use shoal_kafka_codec::messages::alter_configs_response::AlterConfigsResourceResponse;
+use shoal_kafka_codec::messages::{AlterConfigsRequest, AlterConfigsResponse};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;

@@ -1,12 +1,12 @@
 //! AlterPartitionReassignments: move a partition's copies, or call a move off.
 
-use shoal_metadata::{Admin, Image, Motion};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::alter_partition_reassignments_request::ReassignablePartition;
-use shoal_wire::messages::alter_partition_reassignments_response::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::alter_partition_reassignments_request::ReassignablePartition;
+use shoal_kafka_codec::messages::alter_partition_reassignments_response::{
     ReassignablePartitionResponse, ReassignableTopicResponse,
 };
-use shoal_wire::messages::{AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse};
+use shoal_kafka_codec::messages::{AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse};
+use shoal_metadata::{Admin, Image, Motion};
 
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Admin, Operation, tidy_config_name, tidy_config_value};
-use shoal_wire::{ErrorCode, StrBytes};
 
 use super::{named_twice, rehearsed_if, repeated};
 use crate::configs::Resource;

@@ -1,8 +1,8 @@
 //! CreatePartitions: more partitions for a topic.
 
+use shoal_kafka_codec::messages::create_partitions_response::CreatePartitionsTopicResult;
+use shoal_kafka_codec::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 use shoal_metadata::{Admin, Operation};
-use shoal_wire::messages::create_partitions_response::CreatePartitionsTopicResult;
-use shoal_wire::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 
 use super::{named_twice, rehearsed_if, repeated};
 use crate::admin::EchoNeed;

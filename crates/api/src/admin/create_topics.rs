@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::create_topics_request::CreatableTopic;
+use shoal_kafka_codec::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
+use shoal_kafka_codec::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use shoal_metadata::{Admin, Image, NewPartitions, Operation, tidy_config_name, tidy_config_value};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::create_topics_request::CreatableTopic;
-use shoal_wire::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
-use shoal_wire::messages::{CreateTopicsRequest, CreateTopicsResponse};
 
 use super::{named_twice, rehearsed_if, repeated};
 use crate::admin::EchoNeed;

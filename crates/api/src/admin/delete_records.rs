@@ -4,12 +4,14 @@
 //! A deposed leader would go by an end that the partition has left behind. The [gate](super::gate) keeps it from that.
 
 use shoal_base::{LeaderEpoch, Offset};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::delete_records_request::DeleteRecordsPartition;
+use shoal_kafka_codec::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use shoal_kafka_codec::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use shoal_metadata::{Admin, Floor, Image, Lineage, Operation};
 use shoal_replication::Replicas;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
-use shoal_wire::messages::delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
-use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::delete_topics_request::DeleteTopicState;
+use shoal_kafka_codec::messages::delete_topics_response::DeletableTopicResult;
+use shoal_kafka_codec::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 use shoal_metadata::{Admin, Image, Operation, Topic};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::delete_topics_request::DeleteTopicState;
-use shoal_wire::messages::delete_topics_response::DeletableTopicResult;
-use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 
 use super::{named_twice, repeated};
 use crate::admin::EchoNeed;

@@ -1,10 +1,10 @@
 //! ElectLeaders. Only preferred elections are held: an unclean one could lose acknowledged writes.
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::elect_leaders_request::TopicPartitions;
+use shoal_kafka_codec::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
+use shoal_kafka_codec::messages::{ElectLeadersRequest, ElectLeadersResponse};
 use shoal_metadata::{Admin, Image, Partition};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::elect_leaders_request::TopicPartitions;
-use shoal_wire::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
-use shoal_wire::messages::{ElectLeadersRequest, ElectLeadersResponse};
 
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};

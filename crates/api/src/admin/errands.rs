@@ -9,8 +9,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Account, BrokerId, Moment, Now, Shares};
+use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Acl, Admin, Author, Done, Fenced, Image, NewPartitions, Reply, Topic, Warrant};
-use shoal_wire::{Encodable, ErrorCode};
 
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;

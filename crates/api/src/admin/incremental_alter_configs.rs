@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::incremental_alter_configs_request::AlterableConfig;
+use shoal_kafka_codec::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
+use shoal_kafka_codec::messages::{IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse};
 use shoal_metadata::{Admin, ListEdit, tidy_config_name, tidy_config_value};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
-use shoal_wire::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
-use shoal_wire::messages::{IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;

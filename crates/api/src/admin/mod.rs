@@ -16,8 +16,8 @@ mod update_features;
 
 use std::collections::BTreeSet;
 
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::Admin;
-use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 

@@ -2,8 +2,8 @@
 //! copies to the operator; Shoal drains it.
 
 use shoal_base::BrokerId;
+use shoal_kafka_codec::messages::{UnregisterBrokerRequest, UnregisterBrokerResponse};
 use shoal_metadata::Admin;
-use shoal_wire::messages::{UnregisterBrokerRequest, UnregisterBrokerResponse};
 
 use crate::Api;
 use crate::admin::EchoNeed;

@@ -1,11 +1,11 @@
 //! UpdateFeatures, which raises the cluster version. That is Shoal's only feature.
 
 use shoal_base::Version;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::update_features_request::FeatureUpdateKey;
+use shoal_kafka_codec::messages::update_features_response::UpdatableFeatureResult;
+use shoal_kafka_codec::messages::{UpdateFeaturesRequest, UpdateFeaturesResponse};
 use shoal_metadata::Admin;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::update_features_request::FeatureUpdateKey;
-use shoal_wire::messages::update_features_response::UpdatableFeatureResult;
-use shoal_wire::messages::{UpdateFeaturesRequest, UpdateFeaturesResponse};
 
 use super::{named_twice, rehearsed_if};
 use crate::Api;

@@ -1,9 +1,11 @@
 //! ApiVersions, the first request on a connection.
 
 use shoal_base::{Version, Versions};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::api_versions_response::{ApiVersion, FinalizedFeatureKey, SupportedFeatureKey};
-use shoal_wire::messages::{ApiVersionsRequest, ApiVersionsResponse};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::api_versions_response::{
+    ApiVersion, FinalizedFeatureKey, SupportedFeatureKey,
+};
+use shoal_kafka_codec::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use crate::handler::{Call, Handler};
 use crate::{Api, supported_versions, table};

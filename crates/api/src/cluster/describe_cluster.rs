@@ -1,8 +1,8 @@
 //! DescribeCluster: the brokers, and which of them is the controller.
 
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_cluster_response::DescribeClusterBroker;
-use shoal_wire::messages::{DescribeClusterRequest, DescribeClusterResponse};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_cluster_response::DescribeClusterBroker;
+use shoal_kafka_codec::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
 use crate::Api;
 use crate::handler::{Call, Handler};

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use shoal_metadata::{ConfigKind, Operation};
-use shoal_wire::messages::describe_configs_response::{
+use shoal_kafka_codec::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
 };
-use shoal_wire::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
+use shoal_kafka_codec::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
+use shoal_metadata::{ConfigKind, Operation};
 
 use crate::Api;
 use crate::admin::EchoNeed;

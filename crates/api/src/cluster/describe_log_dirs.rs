@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::PartitionId;
-use shoal_wire::messages::describe_log_dirs_response::{
+use shoal_kafka_codec::messages::describe_log_dirs_response::{
     DescribeLogDirsPartition, DescribeLogDirsResult, DescribeLogDirsTopic,
 };
-use shoal_wire::messages::{DescribeLogDirsRequest, DescribeLogDirsResponse};
+use shoal_kafka_codec::messages::{DescribeLogDirsRequest, DescribeLogDirsResponse};
 
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};

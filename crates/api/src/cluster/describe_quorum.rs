@@ -2,12 +2,12 @@
 //! partition, and brokers that do not vote as its observers.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Image, QuorumStatus, VoterStatus};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_quorum_response::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_quorum_response::{
     Listener, Node, PartitionData, ReplicaState, TopicData,
 };
-use shoal_wire::messages::{DescribeQuorumRequest, DescribeQuorumResponse};
+use shoal_kafka_codec::messages::{DescribeQuorumRequest, DescribeQuorumResponse};
+use shoal_metadata::{Image, QuorumStatus, VoterStatus};
 
 use crate::Api;
 use crate::handler::{Call, Handler};

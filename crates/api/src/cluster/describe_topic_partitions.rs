@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Image, Operation, Partition, ResourceKind};
-use shoal_wire::messages::describe_topic_partitions_response::{
+use shoal_kafka_codec::messages::describe_topic_partitions_response::{
     Cursor, DescribeTopicPartitionsResponsePartition, DescribeTopicPartitionsResponseTopic,
 };
-use shoal_wire::messages::{DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse, TopicName};
+use shoal_kafka_codec::messages::{
+    DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse, TopicName,
+};
+use shoal_metadata::{Image, Operation, Partition, ResourceKind};
 
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};

@@ -1,8 +1,8 @@
 //! ListConfigResources.
 
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::list_config_resources_response::ConfigResource;
-use shoal_wire::messages::{ListConfigResourcesRequest, ListConfigResourcesResponse};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::list_config_resources_response::ConfigResource;
+use shoal_kafka_codec::messages::{ListConfigResourcesRequest, ListConfigResourcesResponse};
 
 use crate::Api;
 use crate::configs::{BROKER, TOPIC};

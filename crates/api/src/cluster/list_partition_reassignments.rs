@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Motion, Partition};
-use shoal_wire::messages::list_partition_reassignments_response::{
+use shoal_kafka_codec::messages::list_partition_reassignments_response::{
     OngoingPartitionReassignment, OngoingTopicReassignment,
 };
-use shoal_wire::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
+use shoal_kafka_codec::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
+use shoal_metadata::{Motion, Partition};
 
 use crate::admin::EchoNeed;
 use crate::failure::Outcome;

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, TopicId};
+use shoal_kafka_codec::messages::MetadataRequest;
+use shoal_kafka_codec::{ErrorCode, Header, Writer};
 use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
-use shoal_wire::messages::MetadataRequest;
-use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
 use uuid::Uuid;
 

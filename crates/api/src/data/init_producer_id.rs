@@ -3,9 +3,9 @@
 //! twice, and an id has room for only half a million, so each run counts from a random place.
 
 use shoal_base::ProducerOwner;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use shoal_replication::Replicas;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
 use crate::Api;
 use crate::handler::{Call, Handler};

@@ -4,9 +4,9 @@
 use std::cmp::Ordering;
 
 use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
+use shoal_kafka_codec::{ErrorCode, Writer};
 use shoal_metadata::Broker;
 use shoal_replication::{Arrival, Claim, Leading, Passage, Replicas};
-use shoal_wire::{ErrorCode, Writer};
 
 use crate::cluster::write_broker;
 use crate::failure::code_of;

@@ -12,12 +12,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
 use shoal_metadata::Operation;
 use shoal_records::Records;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
-use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
 
 use super::isolation_of;
 use super::leadership::{leading_in, pass_barrier};

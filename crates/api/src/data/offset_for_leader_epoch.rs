@@ -1,10 +1,12 @@
 //! OffsetForLeaderEpoch: where an epoch ended, which a consumer asks after a leader change to be sure
 //! that nothing it has read was cut off. Here nothing ever is, but clients insist.
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::offset_for_leader_epoch_response::{
+    EpochEndOffset, OffsetForLeaderTopicResult,
+};
+use shoal_kafka_codec::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use shoal_metadata::Operation;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::offset_for_leader_epoch_response::{EpochEndOffset, OffsetForLeaderTopicResult};
-use shoal_wire::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 
 use super::list_offsets::{Found, Question, Wanted};
 use crate::Api;

@@ -7,10 +7,10 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Frame, Moment, Now, PartitionId, Sequence, prefetch_value};
+use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
-use shoal_wire::{Decoded, ErrorCode, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 

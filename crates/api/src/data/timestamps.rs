@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_base::{NewBatch, Now, Timekeeper};
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::TopicConfig;
-use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 

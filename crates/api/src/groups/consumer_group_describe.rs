@@ -1,12 +1,12 @@
 //! ConsumerGroupDescribe. It does not find a classic group, and tools then try DescribeGroups.
 
 use shoal_groups::{Answer, ConsumerMember, Description, Members, Partitions, Question};
-use shoal_metadata::{Image, Operation};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::consumer_group_describe_response::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::consumer_group_describe_response::{
     Assignment, DescribedGroup, Member, TopicPartitions,
 };
-use shoal_wire::messages::{ConsumerGroupDescribeRequest, ConsumerGroupDescribeResponse, TopicName};
+use shoal_kafka_codec::messages::{ConsumerGroupDescribeRequest, ConsumerGroupDescribeResponse, TopicName};
+use shoal_metadata::{Image, Operation};
 
 use super::consumer_group_heartbeat::STEPPED_OUT;
 use super::inquiries::Answered;

@@ -1,10 +1,10 @@
 //! ConsumerGroupHeartbeat: the whole of the consumer protocol (KIP-848).
 
 use shoal_groups::{Answer, Assignor, Beat, Client, Partitions, Question, Step};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::consumer_group_heartbeat_response::{Assignment, TopicPartitions};
+use shoal_kafka_codec::messages::{ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse};
 use shoal_metadata::{Image, Operation};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::consumer_group_heartbeat_response::{Assignment, TopicPartitions};
-use shoal_wire::messages::{ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse};
 
 use super::{Signed, by_topic, millis, owned};
 use crate::failure::{Failure, Outcome};

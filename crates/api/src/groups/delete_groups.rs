@@ -1,8 +1,8 @@
 //! DeleteGroups, with their offsets.
 
 use shoal_groups::Question;
-use shoal_wire::messages::delete_groups_response::DeletableGroupResult;
-use shoal_wire::messages::{DeleteGroupsRequest, DeleteGroupsResponse};
+use shoal_kafka_codec::messages::delete_groups_response::DeletableGroupResult;
+use shoal_kafka_codec::messages::{DeleteGroupsRequest, DeleteGroupsResponse};
 
 use super::each_once;
 use crate::Api;

@@ -1,9 +1,9 @@
 //! DescribeGroups, which finds only classic groups.
 
 use shoal_groups::{Answer, ClassicMember, Description, Members, Question};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
-use shoal_wire::messages::{DescribeGroupsRequest, DescribeGroupsResponse};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use shoal_kafka_codec::messages::{DescribeGroupsRequest, DescribeGroupsResponse};
 
 use super::inquiries::Answered;
 use super::{DEAD, each_once, name_of_state, operations};

@@ -1,11 +1,11 @@
 //! FindCoordinator. The first use of any group creates the topic that they all live in.
 
 use shoal_groups::{TOPIC, home_of};
+use shoal_kafka_codec::messages::find_coordinator_response::Coordinator;
+use shoal_kafka_codec::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
 use shoal_replication::Replicas;
-use shoal_wire::messages::find_coordinator_response::Coordinator;
-use shoal_wire::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
-use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::connections::Responder;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender, Ticket};
+use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
-use shoal_wire::{Encodable, ErrorCode};
 use slab::Slab;
 
 use crate::ConnectionId;

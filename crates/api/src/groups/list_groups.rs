@@ -1,11 +1,11 @@
 //! ListGroups: those that this broker coordinates. Clients ask every broker.
 
 use shoal_groups::{Answer, Kind, PARTITIONS, Summary, home_of};
+use shoal_kafka_codec::messages::list_groups_response::ListedGroup;
+use shoal_kafka_codec::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation, ResourceKind};
-use shoal_view::UNLISTED_TAG;
-use shoal_wire::messages::list_groups_response::ListedGroup;
-use shoal_wire::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
-use shoal_wire::{ErrorCode, StrBytes};
+use shoal_status::UNLISTED_TAG;
 
 use super::name_of_state;
 use crate::Api;

@@ -4,10 +4,10 @@
 
 use bytes::Bytes;
 use shoal_groups::{Answer, Join, Joined, Question, Sync};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::join_group_response::JoinGroupResponseMember;
-use shoal_wire::messages::leave_group_response::MemberResponse;
-use shoal_wire::messages::*;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::join_group_response::JoinGroupResponseMember;
+use shoal_kafka_codec::messages::leave_group_response::MemberResponse;
+use shoal_kafka_codec::messages::*;
 
 use super::{Signed, caller, millis, owned};
 use crate::Api;

@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use shoal_base::PartitionId;
 use shoal_groups::{Caller, Client, Refusal, State};
+use shoal_kafka_codec::messages::GroupId;
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, ResourceKind, Topic};
-use shoal_wire::messages::GroupId;
-use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::failure::Failure;

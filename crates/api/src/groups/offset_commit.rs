@@ -2,13 +2,13 @@
 
 use shoal_base::PartitionId;
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
-use shoal_metadata::{Operation, Topic};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::offset_commit_request::OffsetCommitRequestPartition;
-use shoal_wire::messages::offset_commit_response::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
+use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
-use shoal_wire::messages::{OffsetCommitRequest, OffsetCommitResponse};
+use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
+use shoal_metadata::{Operation, Topic};
 
 use super::inquiries::partition_code;
 use super::{caller, owned};

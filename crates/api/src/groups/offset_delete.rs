@@ -1,12 +1,12 @@
 //! OffsetDelete, for topics that the group no longer reads.
 
 use shoal_groups::{Answer, Question};
-use shoal_metadata::Operation;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::offset_delete_response::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
-use shoal_wire::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
+use shoal_kafka_codec::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
+use shoal_metadata::Operation;
 
 use crate::Api;
 use crate::failure::Outcome;

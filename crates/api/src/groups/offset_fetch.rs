@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use shoal_groups::{Answer, Committed, Position, Question};
+use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
+use shoal_kafka_codec::messages::offset_fetch_response::*;
+use shoal_kafka_codec::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use shoal_metadata::{Image, Operation};
-use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
-use shoal_wire::messages::offset_fetch_response::*;
-use shoal_wire::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
 use super::inquiries::{Answered, partition_code};
 use super::{by_topic, caller};

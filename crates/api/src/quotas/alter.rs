@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
-use shoal_metadata::{Admin, EntityName, QuotaEntity, QuotaKey};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::alter_client_quotas_request::{EntityData, EntryData, OpData};
-use shoal_wire::messages::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::alter_client_quotas_request::{EntityData, EntryData, OpData};
+use shoal_kafka_codec::messages::{
     AlterClientQuotasRequest, AlterClientQuotasResponse, alter_client_quotas_response,
 };
+use shoal_metadata::{Admin, EntityName, QuotaEntity, QuotaKey};
 
 use super::{CLIENT_ID, USER};
 use crate::Api;

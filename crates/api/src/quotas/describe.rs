@@ -1,10 +1,10 @@
 //! DescribeClientQuotas.
 
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_client_quotas_request::ComponentData;
+use shoal_kafka_codec::messages::describe_client_quotas_response::{EntityData, EntryData, ValueData};
+use shoal_kafka_codec::messages::{DescribeClientQuotasRequest, DescribeClientQuotasResponse};
 use shoal_metadata::{EntityName, QuotaEntity, QuotaKey, Rates};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_client_quotas_request::ComponentData;
-use shoal_wire::messages::describe_client_quotas_response::{EntityData, EntryData, ValueData};
-use shoal_wire::messages::{DescribeClientQuotasRequest, DescribeClientQuotasResponse};
 
 use super::{CLIENT_ID, IP, USER};
 use crate::Api;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{Moment, TokenBucket, mark};
 use shoal_metadata::{EntityName, QuotaKey, Quotas};
-use shoal_view::{Debt, Throttling};
+use shoal_status::{Debt, Throttling};
 
 use super::line::{Claim, Line};
 use crate::ConnectionId;

@@ -1,16 +1,16 @@
 //! DescribeAcls, CreateAcls and DeleteAcls.
 
-use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, ResourceKind, Rule};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::create_acls_request::AclCreation;
-use shoal_wire::messages::create_acls_response::AclCreationResult;
-use shoal_wire::messages::delete_acls_request::DeleteAclsFilter;
-use shoal_wire::messages::delete_acls_response::{DeleteAclsFilterResult, DeleteAclsMatchingAcl};
-use shoal_wire::messages::describe_acls_response::{AclDescription, DescribeAclsResource};
-use shoal_wire::messages::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::create_acls_request::AclCreation;
+use shoal_kafka_codec::messages::create_acls_response::AclCreationResult;
+use shoal_kafka_codec::messages::delete_acls_request::DeleteAclsFilter;
+use shoal_kafka_codec::messages::delete_acls_response::{DeleteAclsFilterResult, DeleteAclsMatchingAcl};
+use shoal_kafka_codec::messages::describe_acls_response::{AclDescription, DescribeAclsResource};
+use shoal_kafka_codec::messages::{
     CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse, DescribeAclsRequest,
     DescribeAclsResponse,
 };
+use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, ResourceKind, Rule};
 
 use super::unheard::Success;
 use crate::Api;

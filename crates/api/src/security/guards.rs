@@ -1,18 +1,18 @@
 //! What each request needs. A request is no `Handler` without a guard, so a new API does not compile until
 //! it is here; and `tests/api/rights.rs` fails until it has been seen to refuse.
 
-use shoal_metadata::Image;
-use shoal_metadata::Operation::*;
-use shoal_wire::messages::alter_partition_reassignments_response::{
+use shoal_kafka_codec::messages::alter_partition_reassignments_response::{
     ReassignablePartitionResponse, ReassignableTopicResponse,
 };
-use shoal_wire::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
-use shoal_wire::messages::create_acls_response::AclCreationResult;
-use shoal_wire::messages::delete_acls_response::DeleteAclsFilterResult;
-use shoal_wire::messages::describe_user_scram_credentials_response::DescribeUserScramCredentialsResult;
-use shoal_wire::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
-use shoal_wire::messages::*;
-use shoal_wire::{Encodable, ErrorCode};
+use shoal_kafka_codec::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
+use shoal_kafka_codec::messages::create_acls_response::AclCreationResult;
+use shoal_kafka_codec::messages::delete_acls_response::DeleteAclsFilterResult;
+use shoal_kafka_codec::messages::describe_user_scram_credentials_response::DescribeUserScramCredentialsResult;
+use shoal_kafka_codec::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
+use shoal_kafka_codec::messages::*;
+use shoal_kafka_codec::{Encodable, ErrorCode};
+use shoal_metadata::Image;
+use shoal_metadata::Operation::*;
 
 use super::Rights;
 use crate::cluster::TooNew;
@@ -65,14 +65,14 @@ macro_rules! on_cluster {
     ($request:ty, $operation:expr, $response:expr) => {
         impl Guarded for $request {
             fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
-                let response: fn(&Self, i16) -> <Self as shoal_wire::Request>::Response = $response;
+                let response: fn(&Self, i16) -> <Self as shoal_kafka_codec::Request>::Response = $response;
                 unless(rights.on_cluster(image, $operation), |code| response(self, code))
             }
         }
     };
     ($request:ty, $operation:expr) => {
         on_cluster!($request, $operation, |_, code| {
-            <$request as shoal_wire::Request>::Response::default().with_error_code(code)
+            <$request as shoal_kafka_codec::Request>::Response::default().with_error_code(code)
         });
     };
 }

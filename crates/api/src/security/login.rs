@@ -11,11 +11,11 @@ use bytes::Bytes;
 use shoal_auth::scram::{Challenge, Opening};
 use shoal_auth::{Decoys, Hash, Nonces, oauth, plain};
 use shoal_base::{Moment, Network, Now, Strangers, earliest};
-use shoal_metadata::{Access, Admin, Image};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::{
     ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
+use shoal_metadata::{Access, Admin, Image};
 
 use super::audit::Denials;
 use super::password_checks::{CheckedPassword, Judge, PasswordChecks};

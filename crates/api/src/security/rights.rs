@@ -4,8 +4,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use shoal_base::{Account, PartitionId};
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
-use shoal_wire::ErrorCode;
 
 use super::Policy;
 use super::audit::{self, Denials};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use shoal_base::BrokerId;
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, words};
-use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::failure::{Failure, Outcome};
 

@@ -5,17 +5,17 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 
 use shoal_auth::{Credential, Hash};
-use shoal_metadata::Admin;
-use shoal_wire::messages::alter_user_scram_credentials_request::ScramCredentialUpsertion;
-use shoal_wire::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
-use shoal_wire::messages::describe_user_scram_credentials_response::{
+use shoal_kafka_codec::messages::alter_user_scram_credentials_request::ScramCredentialUpsertion;
+use shoal_kafka_codec::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
+use shoal_kafka_codec::messages::describe_user_scram_credentials_response::{
     CredentialInfo, DescribeUserScramCredentialsResult,
 };
-use shoal_wire::messages::{
+use shoal_kafka_codec::messages::{
     AlterUserScramCredentialsRequest, AlterUserScramCredentialsResponse, DescribeUserScramCredentialsRequest,
     DescribeUserScramCredentialsResponse,
 };
-use shoal_wire::{ErrorCode, StrBytes};
+use shoal_kafka_codec::{ErrorCode, StrBytes};
+use shoal_metadata::Admin;
 
 use super::acls::enforced;
 use super::unheard::Success;

@@ -1,11 +1,11 @@
 use shoal_base::{LeaderEpoch, TopicId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::create_topics_request::CreatableTopic;
+use shoal_kafka_codec::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use shoal_kafka_codec::messages::describe_configs_request::DescribeConfigsResource;
+use shoal_kafka_codec::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Admin, Done, Floor, ListEdit, NewPartitions, Refusal, RefusalKind};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::create_topics_request::CreatableTopic;
-use shoal_wire::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
-use shoal_wire::messages::describe_configs_request::DescribeConfigsResource;
-use shoal_wire::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
-use shoal_wire::messages::*;
 use uuid::Uuid;
 
 use crate::cluster::{Cluster, TOPIC, partition};
@@ -26,7 +26,7 @@ fn errors(response: &CreateTopicsResponse) -> Vec<i16> {
 }
 
 /// What a request makes broker 0 ask of the controller.
-fn asks<R: shoal_wire::Request>(cluster: &mut Cluster, version: i16, request: &R) -> Vec<Admin> {
+fn asks<R: shoal_kafka_codec::Request>(cluster: &mut Cluster, version: i16, request: &R) -> Vec<Admin> {
     let client = cluster.connect(0);
     cluster.send(client, version, request);
     cluster.asked.drain(..).map(|(_, admin)| admin).collect()

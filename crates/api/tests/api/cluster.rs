@@ -8,11 +8,11 @@ use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
 use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
+use shoal_kafka_codec::messages::{ApiKey, RequestHeader, ResponseHeader};
+use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Limits, Store};
-use shoal_wire::messages::{ApiKey, RequestHeader, ResponseHeader};
-use shoal_wire::{Decodable, Encodable};
 use uuid::Uuid;
 
 /// Made with every cluster. Broker 0 leads all its partitions, and broker 1 follows.
@@ -65,7 +65,7 @@ pub fn partition(index: u32) -> PartitionId {
     PartitionId { topic: TopicId(0), index }
 }
 
-pub fn frame_of<R: shoal_wire::Request>(request: &R, version: i16) -> Bytes {
+pub fn frame_of<R: shoal_kafka_codec::Request>(request: &R, version: i16) -> Bytes {
     let mut frame = BytesMut::new();
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
     header.encode(&mut frame, R::header_version(version)).unwrap();
@@ -166,7 +166,12 @@ impl Cluster {
     }
 
     /// The followers store the write and the leader commits it, and the network falls silent before they hear that.
-    pub fn commit_and_fall_silent<R: shoal_wire::Request>(&mut self, leader: usize, version: i16, write: &R) {
+    pub fn commit_and_fall_silent<R: shoal_kafka_codec::Request>(
+        &mut self,
+        leader: usize,
+        version: i16,
+        write: &R,
+    ) {
         self.silent = true;
         let client = self.connect(leader);
         self.send(client, version, write);
@@ -267,7 +272,7 @@ impl Cluster {
         Client { broker, id }
     }
 
-    pub fn send<R: shoal_wire::Request>(&mut self, client: Client, version: i16, request: &R) {
+    pub fn send<R: shoal_kafka_codec::Request>(&mut self, client: Client, version: i16, request: &R) {
         self.submit(client, Request::parse(frame_of(request, version)).unwrap());
     }
 
@@ -289,7 +294,11 @@ impl Cluster {
         self.replies.get_mut(&client.id).unwrap().pop_front()
     }
 
-    pub fn receive<R: shoal_wire::Request>(&mut self, client: Client, version: i16) -> Option<R::Response> {
+    pub fn receive<R: shoal_kafka_codec::Request>(
+        &mut self,
+        client: Client,
+        version: i16,
+    ) -> Option<R::Response> {
         let mut bytes = self.frame(client)?.to_bytes();
         let header_version = ApiKey::try_from(R::KEY).unwrap().response_header_version(version);
         ResponseHeader::decode(&mut bytes, header_version).unwrap();
@@ -299,13 +308,23 @@ impl Cluster {
     }
 
     /// Sends a request that needs no time to pass.
-    pub fn call<R: shoal_wire::Request>(&mut self, client: Client, version: i16, request: &R) -> R::Response {
+    pub fn call<R: shoal_kafka_codec::Request>(
+        &mut self,
+        client: Client,
+        version: i16,
+        request: &R,
+    ) -> R::Response {
         self.send(client, version, request);
         self.receive::<R>(client, version).expect("an answer")
     }
 
     /// As `call`, on a new connection.
-    pub fn ask<R: shoal_wire::Request>(&mut self, broker: usize, version: i16, request: &R) -> R::Response {
+    pub fn ask<R: shoal_kafka_codec::Request>(
+        &mut self,
+        broker: usize,
+        version: i16,
+        request: &R,
+    ) -> R::Response {
         let client = self.connect(broker);
         self.call(client, version, request)
     }

@@ -2,9 +2,9 @@
 
 use shoal_api::Request;
 use shoal_base::{NewBatch, Sequence};
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec, has_same_records};
-use shoal_wire::ErrorCode;
 
 use crate::cluster::{Cluster, frame_of, partition};
 use crate::requests::{batch, fetch, produce};
@@ -87,7 +87,7 @@ fn only_slow_work_goes_to_another_thread_and_what_outgrows_the_limit_is_refused(
         assert!(plan(&mut request).is_none());
         assert_eq!(request.memory() > bytes, code == 0, "it counts as large as it now is");
         cluster.submit(client, request);
-        let answer = cluster.receive::<shoal_wire::messages::ProduceRequest>(client, 9).unwrap();
+        let answer = cluster.receive::<shoal_kafka_codec::messages::ProduceRequest>(client, 9).unwrap();
         assert_eq!(answer.responses[0].partition_responses[0].error_code, code);
     }
 }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use shoal_api::Request;
 use shoal_base::{Frame, TopicId};
+use shoal_kafka_codec::messages::{FetchRequest, MetadataRequest, ProduceRequest, RequestHeader};
+use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Delta, Image, Operation, Record, ResourceKind};
-use shoal_wire::messages::{FetchRequest, MetadataRequest, ProduceRequest, RequestHeader};
-use shoal_wire::{Decodable, Encodable};
 
 use crate::cluster::{Cluster, frame_of};
 use crate::groups;
@@ -34,7 +34,7 @@ fn parsing_a_small_write() {
     let by_library = time(100_000, || {
         let mut body = frame.clone();
         RequestHeader::decode(&mut body, 2).unwrap();
-        let request: ProduceRequest = shoal_wire::decode(body, 13, usize::MAX).unwrap().message;
+        let request: ProduceRequest = shoal_kafka_codec::decode(body, 13, usize::MAX).unwrap().message;
         let records = request.topic_data[0].partition_data[0].records.as_ref().unwrap();
         shoal_records::validate(records, &mut shoal_records::Allowance::of(0)).unwrap()
     });

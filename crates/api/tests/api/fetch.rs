@@ -1,13 +1,13 @@
 use std::task::Poll;
 
 use shoal_base::TopicId;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::FetchRequest;
+use shoal_kafka_codec::messages::fetch_request::ForgottenTopic;
 use shoal_metadata::{Delta, Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_replication::Read;
 use shoal_storage::{Limits, Span};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::FetchRequest;
-use shoal_wire::messages::fetch_request::ForgottenTopic;
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster, TOPIC, UUID, partition};

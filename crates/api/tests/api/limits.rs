@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use shoal_api::{Malformed, Output, Request};
 use shoal_base::BrokerId;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::fetch_request::ForgottenTopic;
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Operation, Partition, Record, ResourceKind, Topic};
 use shoal_records::Codec;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::fetch_request::ForgottenTopic;
-use shoal_wire::messages::*;
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster, TOPIC, UUID, frame_of};
@@ -299,7 +299,7 @@ fn many_groups_leave_room_for_a_small_one_of_another_user_and_a_new_coordinator_
     assert!(commits(&mut cluster, "modest", "modest".into(), 40));
 }
 
-/// `journal/bug-shared-limits-used-up.md`
+/// `journal/bugs/shared-limits-used-up.md`
 #[test]
 #[should_panic(expected = "many groups have left no room for another")]
 fn many_groups_leave_room_for_a_small_one() {
@@ -322,7 +322,7 @@ fn offsets_of_more_partitions_than_anybody_has_are_not_listed_one_by_one() {
     assert_eq!(answered, [true, false]);
 }
 
-/// `journal/bug-bounds-can-be-passed.md`
+/// `journal/bugs/bounds-can-be-passed.md`
 #[test]
 #[should_panic(expected = "a coordinator holds 280 MB of groups")]
 fn a_coordinator_takes_over_no_more_groups_than_it_has_room_for() {

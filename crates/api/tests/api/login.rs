@@ -5,9 +5,9 @@ use std::num::NonZero;
 use bytes::Bytes;
 use shoal_auth::scram::Opening;
 use shoal_auth::{Credential, Hash, Password, plain};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Admin, Operation, Record, ResourceKind};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::*;
 
 use crate::cluster::{Client, Cluster, TOPIC};
 use crate::locked::{ADMIN_PASSWORD, allowing, origin};
@@ -351,7 +351,7 @@ fn a_scram_guesser_behind_the_same_proxy_delays_its_victim_for_three_seconds_and
     }
 }
 
-/// See `journal/bug-guessing-not-slowed.md`.
+/// See `journal/bugs/guessing-not-slowed.md`.
 #[test]
 #[should_panic(expected = "many connections buy many guesses")]
 fn a_scram_guesser_gains_nothing_by_more_connections() {

@@ -1,12 +1,12 @@
 use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Admin, Duty, QuorumStatus, Record, Settings, VoterStatus};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_quorum_request::{PartitionData, TopicData};
-use shoal_wire::messages::describe_topic_partitions_request::Cursor;
-use shoal_wire::messages::metadata_request::MetadataRequestTopic;
-use shoal_wire::messages::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_quorum_request::{PartitionData, TopicData};
+use shoal_kafka_codec::messages::describe_topic_partitions_request::Cursor;
+use shoal_kafka_codec::messages::metadata_request::MetadataRequestTopic;
+use shoal_kafka_codec::messages::{
     ApiVersionsRequest, DescribeQuorumRequest, DescribeTopicPartitionsRequest, MetadataRequest, TopicName,
 };
+use shoal_metadata::{Admin, Duty, QuorumStatus, Record, Settings, VoterStatus};
 use uuid::Uuid;
 
 use crate::cluster::{Cluster, TOPIC, UUID};
@@ -164,8 +164,8 @@ fn any_broker_names_the_controller() {
 fn what_has_configs_is_listed_by_kind() {
     let mut cluster = Cluster::new(1);
     let mut list = |version, kinds: &[i8]| {
-        let request =
-            shoal_wire::messages::ListConfigResourcesRequest::default().with_resource_types(kinds.into());
+        let request = shoal_kafka_codec::messages::ListConfigResourcesRequest::default()
+            .with_resource_types(kinds.into());
         let answer = cluster.ask(0, version, &request);
         let names = Vec::from_iter(answer.config_resources.iter().map(|it| it.resource_name.as_str()));
         (answer.error_code, names.join(" "))

@@ -1,9 +1,9 @@
 //! What consumers are told after a broker has been fenced, and after leaders have moved.
 
 use shoal_base::BrokerId;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
 use shoal_metadata::{Duty, Partition, Record};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::{FetchRequest, FetchResponse};
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster};

@@ -1,11 +1,13 @@
 use shoal_base::LeaderEpoch;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use shoal_kafka_codec::messages::offset_for_leader_epoch_request::{
+    OffsetForLeaderPartition, OffsetForLeaderTopic,
+};
+use shoal_kafka_codec::messages::{ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use shoal_metadata::{Floor, Record};
 use shoal_records::Codec;
 use shoal_storage::Limits;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use shoal_wire::messages::offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
-use shoal_wire::messages::{ListOffsetsRequest, OffsetForLeaderEpochRequest};
 
 use crate::cluster::{Cluster, partition};
 use crate::requests::{batch, fetch, fetched, produce, small, topic};

@@ -1,8 +1,8 @@
 use shoal_base::{NewBatch, Sequence};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
 use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
 
 use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
 use crate::locked::allowing;
@@ -255,7 +255,7 @@ fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
     }
 }
 
-/// `journal/bug-new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
+/// `journal/bugs/new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
 #[test]
 fn the_same_records_in_a_new_epoch_are_a_new_write() {
     let mut cluster = Cluster::new(1);

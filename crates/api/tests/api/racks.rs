@@ -1,7 +1,7 @@
 //! Where a consumer that names its rack is sent. Broker 0 leads, broker 1 follows, and broker 2 has no copy.
 
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Record, Settings};
-use shoal_wire::ErrorCode;
 
 use crate::cluster::{Client, Cluster};
 use crate::requests::{fetch, fetched, small};

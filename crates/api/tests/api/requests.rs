@@ -1,11 +1,11 @@
 //! The requests that many tests send.
 
 use shoal_base::{Batch, NewBatch, Sequence};
+use shoal_kafka_codec::messages::fetch_request::{FetchPartition, FetchTopic};
+use shoal_kafka_codec::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use shoal_kafka_codec::messages::produce_response::PartitionProduceResponse;
+use shoal_kafka_codec::messages::{FetchRequest, FetchResponse, ProduceRequest, TopicName};
 use shoal_records::{BatchBuilder, Codec};
-use shoal_wire::messages::fetch_request::{FetchPartition, FetchTopic};
-use shoal_wire::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use shoal_wire::messages::produce_response::PartitionProduceResponse;
-use shoal_wire::messages::{FetchRequest, FetchResponse, ProduceRequest, TopicName};
 
 use crate::cluster::{Cluster, TOPIC, UUID};
 

@@ -1,10 +1,10 @@
 //! A batch is a retry by its records, and not by its sequence alone.
 
 use shoal_base::{NewBatch, Sequence};
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
-use shoal_wire::ErrorCode;
 
 use crate::cluster::{Cluster, partition};
 use crate::requests::{produce, small};
@@ -64,7 +64,7 @@ fn they_are_one_also_if_the_topic_has_since_got_a_codec_or_another_type_of_times
     retry_after_the_deletion(&brokers_time, &[brokers_time[0], ("compression.type", "zstd")]);
 }
 
-/// A known bug: `journal/bug-retry-across-a-change-of-form.md`.
+/// A known bug: `journal/bugs/retry-across-a-change-of-form.md`.
 #[test]
 #[should_panic(expected = "only the retry is recognised")]
 fn and_if_it_has_left_a_codec() {

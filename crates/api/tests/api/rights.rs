@@ -3,12 +3,12 @@
 use std::fmt::Debug;
 
 use shoal_api::{Malformed, Request, supported_versions};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::Operation::{self, *};
 use shoal_metadata::ResourceKind::{self, Group, Topic};
 use shoal_metadata::{Done, Partition, Record};
-use shoal_view::Question;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::*;
+use shoal_status::Question;
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster, TOPIC, UUID, frame_of};
@@ -93,7 +93,7 @@ struct Attempt<'a> {
 }
 
 impl Visitor for Attempt<'_> {
-    fn visit<R: shoal_wire::Request<Response: Debug>>(&mut self, request: R) {
+    fn visit<R: shoal_kafka_codec::Request<Response: Debug>>(&mut self, request: R) {
         self.cluster.send(self.client, self.version, &request);
         while let Some((token, _)) = self.cluster.asked.pop_front() {
             self.outcome.reached_controller = true;
@@ -153,7 +153,7 @@ fn a_user_without_any_right_gets_no_fetch_session() {
 fn a_stranger_can_only_log_in() {
     struct Stranger(Cluster, i16);
     impl Visitor for Stranger {
-        fn visit<R: shoal_wire::Request>(&mut self, request: R) {
+        fn visit<R: shoal_kafka_codec::Request>(&mut self, request: R) {
             assert_eq!(Request::parse_login(frame_of(&request, self.1)).unwrap_err(), Malformed::Premature);
             // Nor does it matter if a transport lets the request through.
             let client = self.0.connect_from(0, origin(1, true));

@@ -5,9 +5,9 @@
 
 use std::fmt::Debug;
 
+use shoal_kafka_codec::messages::*;
+use shoal_kafka_codec::{Request, StrBytes};
 use shoal_records::{BatchBuilder, Codec};
-use shoal_wire::messages::*;
-use shoal_wire::{Request, StrBytes};
 use uuid::Uuid;
 
 pub const GROUP: &str = "dispatch";
@@ -144,7 +144,7 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
         ApiKey::DescribeQuorum => to.visit(DescribeQuorumRequest::default()),
         ApiKey::DescribeCluster => to.visit(DescribeClusterRequest::default()),
         ApiKey::Envelope => {
-            let drain = serde_json::to_vec(&shoal_view::Question::Drain { broker: 1, cancel: false });
+            let drain = serde_json::to_vec(&shoal_status::Question::Drain { broker: 1, cancel: false });
             to.visit(EnvelopeRequest::default().with_request_data(drain.unwrap().into()))
         }
         ApiKey::UpdateFeatures => {

@@ -3,9 +3,9 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use shoal_api::{Malformed, Request, supported_versions};
 use shoal_base::Version;
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::Record;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::*;
 
 use crate::cluster::{Cluster, TOPIC, frame_of};
 use crate::requests::{fetch, produce, small};

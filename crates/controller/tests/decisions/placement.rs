@@ -68,7 +68,7 @@ fn nor_does_a_small_topic_after_large_ones() {
     assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
 }
 
-/// See `journal/bug-placement-leaves-a-gap.md`.
+/// See `journal/bugs/placement-leaves-a-gap.md`.
 #[test]
 #[should_panic(expected = "a new topic's copy is moved at once")]
 fn nor_does_the_last_of_many_small_topics() {

@@ -168,7 +168,7 @@ impl Settings {
         // Gains a deleted topic's name back while brokers that may still answer for the old topic are away;
         // no gain was measured. It is off because writes that they acknowledge under that name vanish. Turn
         // it on only when those brokers are known to be stopped, create the topic, and unset it. See
-        // journal/bug-recreated-topic.md.
+        // journal/bugs/recreated-topic.md.
         ConfigKey {
             name: "unclean.topic.recreation.enable",
             kind: Boolean,
@@ -274,7 +274,7 @@ impl Settings {
         // until that voter returns; no gain was measured. It is off (-1) because a voter that was only cut
         // off then cannot stand in for one that fails: with a wait of 12 s, two voters of three elected
         // nobody in 30 s. Set it to 0 while a silent voter is known to be dead. See
-        // journal/bug-reboot-beside-silent-voter.md and journal/bug-long-silent-voter-cannot-stand-in.md.
+        // journal/bugs/reboot-beside-silent-voter.md and journal/bugs/long-silent-voter-cannot-stand-in.md.
         ConfigKey {
             name: "silent.voter.wait.ms",
             kind: Long,
@@ -303,7 +303,7 @@ impl Settings {
         // This halves a write's wait: 3.0 ms instead of 5.8 with zones 2 ms apart. It is off because for about 30 ms
         // no disk then knows that the write is committed, and a machine that is reverted with its memory can have it
         // cut. Turn it on where no machine is ever put back from such a snapshot. See journal/one-round.md and
-        // journal/bug-reverted-leader-cuts-the-last-writes.md.
+        // journal/bugs/reverted-leader-cuts-the-last-writes.md.
         ConfigKey {
             name: "one.round.acks.enable",
             kind: Boolean,
@@ -390,7 +390,7 @@ impl Settings {
         // with and without it. It is off because a virtual machine that is frozen for 600 ms then loses its
         // leaders, and a stall of 2 s is to move none. Turn it on where machines are never frozen, or where
         // such moves matter less than the wait. See journal/one-silent-machine.md and
-        // journal/bug-frozen-machine-loses-leaders.md.
+        // journal/bugs/frozen-machine-loses-leaders.md.
         ConfigKey {
             name: "machine.shortcut.enable",
             kind: Boolean,
@@ -420,7 +420,7 @@ impl Settings {
         // is off because heavy producers pay (their p99 went from 134 to 479 ms, and from 58 to 119 ms), and
         // a load that starts all at once looks like a flood. Turn it on if floods make a disk or a follower
         // the limit, and light producers matter more than throughput. See journal/scheduler.md and
-        // journal/bug-shedding-never-begins.md.
+        // journal/bugs/shedding-never-begins.md.
         ConfigKey {
             name: "load.shedding.enable",
             kind: Boolean,
@@ -474,7 +474,7 @@ impl Settings {
         // that were taken back meanwhile; no gain was measured. It is off because every outage of the
         // controller then stops all writes, even where a whole in-sync set could safely go on. Turn it on if
         // that is the lesser harm. No journal entry is about the setting itself;
-        // journal/bug-cut-off-broker-keeps-acls.md tells of the hole that it narrows.
+        // journal/bugs/cut-off-broker-keeps-acls.md tells of the hole that it narrows.
         ConfigKey {
             name: "writes.need.controller",
             kind: Boolean,

@@ -162,7 +162,7 @@ impl TopicConfig {
         // A lag gains readers that much time to see every value of a key; no gain was measured. It is off
         // (0), as in Kafka, and a lag keeps replaced values on disk for longer. Set it on a compacted topic
         // whose readers need each change, and not only the last. No journal entry weighs the default;
-        // journal/bug-tombstone-goes-within-the-lag.md tells how a lag is kept.
+        // journal/bugs/tombstone-goes-within-the-lag.md tells how a lag is kept.
         ConfigKey {
             name: "min.compaction.lag.ms",
             kind: Long,
@@ -217,7 +217,7 @@ impl TopicConfig {
         },
         // This cannot be turned on, and no gain was measured. It would gain a leader when no replica is known
         // to hold every acknowledged write, and could lose such writes unasked. Use `shoal force-leader`
-        // then. No journal entry is about the key; journal/bug-wiped-plus-dead-stops.md tells why a partition
+        // then. No journal entry is about the key; journal/bugs/wiped-plus-dead-stops.md tells why a partition
         // waits.
         ConfigKey {
             name: "unclean.leader.election.enable",
@@ -229,7 +229,7 @@ impl TopicConfig {
         // Gains new copies, and writes that wait for one, past a record that no replica can read; no gain was
         // measured. It is off because it gives that record up for good, and reads that fail for a quarter of
         // a minute look like a loss too. Turn it on when `shoal status` advises it and no disk with the
-        // record will come back, and unset it afterwards. See journal/bug-lost-record-strands-new-copies.md.
+        // record will come back, and unset it afterwards. See journal/bugs/lost-record-strands-new-copies.md.
         ConfigKey {
             name: "unclean.record.skip.enable",
             kind: Boolean,

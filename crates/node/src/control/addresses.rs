@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Stall, Work, earliest, mark};
 use shoal_metadata::{Duty, Image, Registration, Request};
-use shoal_view::Floating;
+use shoal_status::Floating;
 
 /// The driver ends a job that takes longer, and reports that it failed.
 pub const ADDRESS_JOB_LIMIT: Duration = Duration::from_secs(10);

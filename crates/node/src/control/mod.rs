@@ -27,7 +27,7 @@ use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
 use shoal_metadata::{AgeClock, Delta, Duty, Image, Issued, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
-use shoal_view::Sample;
+use shoal_status::Sample;
 
 use self::addresses::Addresses;
 pub use self::addresses::{ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, MOST_ADDRESS_JOBS};

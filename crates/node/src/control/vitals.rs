@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use shoal_base::{HealthReport, JobTimer, Moment, PeerHealth, Stall, Work};
 use shoal_metadata::Duty;
+use shoal_status::Load;
 use shoal_storage::Health;
-use shoal_view::Load;
 
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);

@@ -35,7 +35,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
 use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
-use shoal_view::{Load, Shedding};
+use shoal_status::{Load, Shedding};
 use slab::Slab;
 
 use self::connection::{Connection, Resource, State};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_api::ConnectionId;
 use shoal_base::{Moment, Network, TokenBucket};
-use shoal_view::Busiest;
+use shoal_status::Busiest;
 use slab::Slab;
 
 use super::light::Overtaking;

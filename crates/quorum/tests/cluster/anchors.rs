@@ -32,7 +32,7 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     world.settle();
 }
 
-/// A known bug: `journal/bug-refused-voter-cannot-stand-in.md`.
+/// A known bug: `journal/bugs/refused-voter-cannot-stand-in.md`.
 #[test]
 #[should_panic(expected = "the voter that was refused stands in")]
 fn a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader() {
@@ -43,7 +43,7 @@ fn a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader() {
     assert!(decides_without(&mut world, leader), "the voter that was refused stands in");
 }
 
-/// A known bug: `journal/bug-anchors-outlast-a-return.md`.
+/// A known bug: `journal/bugs/anchors-outlast-a-return.md`.
 #[test]
 #[should_panic(expected = "the voter that has returned stands in")]
 fn a_voter_that_returns_stands_in_for_an_anchor_at_once() {

@@ -195,7 +195,7 @@ fn old_voters_wait_for_a_fifth_that_returns_much_later() {
     four_old_voters_and_a_late_fifth(20_000, MemoryDisk::copy);
 }
 
-/// A known bug: `journal/bug-lone-voter-forks.md`.
+/// A known bug: `journal/bugs/lone-voter-forks.md`.
 #[test]
 #[should_panic(expected = "a second history has begun")]
 fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters() {

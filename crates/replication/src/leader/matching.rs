@@ -3,7 +3,7 @@
 //! One run wrote all records of a [reign](shoal_storage::Reign), so two logs agree up to any offset at which they have the
 //! same. That fails only if its machine was reverted to a snapshot with its memory, and wrote the same offsets again. The
 //! second record cannot be committed while an in-sync copy has the first. So the batches above the lower of the two high
-//! watermarks are compared one by one. `crates/model` shows that each rule here is needed.
+//! watermarks are compared one by one. `testing/model` shows that each rule here is needed.
 
 use shoal_base::{BrokerId, Offset, PartitionId, mark};
 use shoal_metadata::Standing;

@@ -183,7 +183,7 @@ fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_ma
     assert_eq!(stalled.messages(), ["hello"], "a probe is no message");
 }
 
-/// `journal/bug-peer-flood-replaces-controller.md`
+/// `journal/bugs/peer-flood-replaces-controller.md`
 #[test]
 #[should_panic(expected = "a flooded machine seems dead")]
 fn nor_is_one_with_which_there_is_no_standing_connection() {

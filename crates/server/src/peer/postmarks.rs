@@ -243,7 +243,7 @@ mod tests {
         assert_eq!(b.open(NOW, a.me, &letter), Opened::Payload("news".into()));
     }
 
-    /// `journal/bug-guessing-not-slowed.md`
+    /// `journal/bugs/guessing-not-slowed.md`
     #[test]
     #[should_panic(expected = "an eavesdropper has found the secret")]
     fn a_recorded_letter_confirms_no_guess_of_the_secret() {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use shoal_base::{Batch, Offset};
 use shoal_bench::{Codec, Plan, Stream};
 use shoal_client::{Client, Target};
-use shoal_local::Layout;
+use shoal_local_cluster::Layout;
 
 use crate::{LOGS, TOPIC, folder};
 

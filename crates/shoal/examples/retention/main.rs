@@ -18,7 +18,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{NewTopic, Scope};
-use shoal_local::{Layout, LocalCluster, View};
+use shoal_local_cluster::{Layout, LocalCluster, View};
 
 const TOPIC: &str = "kept";
 const LOGS: i32 = 400;

@@ -79,7 +79,7 @@ pub struct Args {
     // Gains floating addresses on a routed network; no gain over one segment was measured. It is off because
     // the program depends on the network, and one that fails keeps its broker out of service. Give it where
     // the brokers share no segment. See journal/floating-addresses.md and
-    // journal/bug-broken-hook-stops-brokers.md.
+    // journal/bugs/broken-hook-stops-brokers.md.
     /// Run as `PROGRAM add IP` and `PROGRAM remove IP` to move floating addresses. Without it the broker adds them
     /// to its own interface, which needs CAP_NET_ADMIN and CAP_NET_RAW.
     #[arg(long, env = "SHOAL_FLOATING_IP_HOOK", value_name = "PROGRAM", requires = "floating_ip")]
@@ -186,7 +186,7 @@ pub struct Args {
     oauth_user_claim: String,
     // Gains a way to unlock a cluster; no gain was measured. It is off because one broker that checks nobody
     // opens the whole cluster. Turn it on only to take logins away on purpose. See
-    // journal/bug-one-open-broker.md.
+    // journal/bugs/one-open-broker.md.
     /// Start without --sasl or --tls-client-ca although other brokers have them, or there are users or ACLs. This broker then lets anyone do anything.
     #[arg(long, help_heading = "Security", env = "SHOAL_LET_EVERYONE_IN", conflicts_with_all = ["sasl", "tls_client_ca"])]
     let_everyone_in: bool,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::Client;
 use shoal_metadata::words::count;
-use shoal_view::{Question, Status};
+use shoal_status::{Question, Status};
 
 use crate::connect::Connect;
 use crate::print;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use console::style;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use shoal_view::{Happening, Question};
+use shoal_status::{Happening, Question};
 
 use crate::connect::Connect;
 use crate::print::Format;

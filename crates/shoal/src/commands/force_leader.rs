@@ -8,7 +8,7 @@ use console::style;
 use kafka_protocol::ResponseError;
 use shoal_client::Client;
 use shoal_metadata::words::count;
-use shoal_view::{Leaderless, Question};
+use shoal_status::{Leaderless, Question};
 
 use crate::connect::{Connect, find_topic};
 use crate::print;
@@ -22,7 +22,7 @@ pub struct Args {
     partition: Option<u32>,
     // Gains a forced election from a script; no gain was measured. It is off because the election may lose
     // acknowledged records, so a person should first read what is at risk. Give it only once that is
-    // accepted. No journal entry is about the flag; journal/bug-wiped-plus-dead-stops.md tells why the
+    // accepted. No journal entry is about the flag; journal/bugs/wiped-plus-dead-stops.md tells why the
     // election is left to an operator.
     /// Do not ask first
     #[arg(long)]

@@ -9,7 +9,7 @@ use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
 use shoal_client::Client;
 use shoal_metadata::{Absence, words};
-use shoal_view::{BrokerState, Question, Status};
+use shoal_status::{BrokerState, Question, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail};
 use shoal_base::{Batch, BatchHeader, PartitionId};
 use shoal_metadata::words::count;
 use shoal_records::Records;
+use shoal_status::{Losses, Question};
 use shoal_storage::lost;
-use shoal_view::{Losses, Question};
 
 use super::Family;
 use crate::print::{RecordFormat, Table};

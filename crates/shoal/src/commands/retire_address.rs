@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use anyhow::Result;
-use shoal_view::Question;
+use shoal_status::Question;
 
 use crate::connect::Connect;
 use crate::print;

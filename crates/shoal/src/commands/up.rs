@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_local::{Interrupt, Layout, LocalCluster};
+use shoal_local_cluster::{Interrupt, Layout, LocalCluster};
 
 use crate::print;
 

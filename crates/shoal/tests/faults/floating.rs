@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 use socket2::{Domain, Socket, Type};
 
 use crate::limits::{FAILOVER, STOCK_CLIENTS};

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use shoal_view::{BrokerState, Health};
+use shoal_status::{BrokerState, Health};
 
 use crate::limits::EVENTUALLY;
 use crate::rig::{Cluster, Probe, wait_for, without_load};

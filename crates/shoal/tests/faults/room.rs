@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use shoal_view::Health;
+use shoal_status::Health;
 
 use crate::rig::{Cluster, Probe, wait_for, without_load};
 

@@ -1,5 +1,5 @@
 //! Four client libraries with stock settings, through the silent loss of a rack and its return. These are short runs of
-//! `yardstick/clients`, which fails if a client throws, a record is lost, or a wait shows that a time-out had to end it.
+//! `lab/yardstick/clients`, which fails if a client throws, a record is lost, or a wait shows that a time-out had to end it.
 
 use std::process::Command;
 use std::time::Duration;
@@ -12,7 +12,7 @@ const OFF_FOR: Duration = STOCK_CLIENTS.saturating_add(Duration::from_secs(1));
 
 fn lose_a_rack(network: &[&str]) {
     with_folder(|logs| {
-        let mut rig = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../yardstick/clients"));
+        let mut rig = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/yardstick/clients"));
         rig.args(network).args(["--system", env!("CARGO_BIN_EXE_shoal")]).arg("--out").arg(logs);
         rig.args(["--off", &OFF_FOR.as_secs().to_string(), "--limit", &STOCK_CLIENTS.as_secs().to_string()]);
         let output = rig.output().unwrap();

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::process::Command;
 
-use shoal_local::{Layout, Locks, private_address};
+use shoal_local_cluster::{Layout, Locks, private_address};
 
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};

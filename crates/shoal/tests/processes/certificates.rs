@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType, IsCa, KeyPair};
 use shoal_client::Security;
-use shoal_local::{Locks, private_address};
+use shoal_local_cluster::{Locks, private_address};
 use shoal_tls::Identity;
 
 use crate::harness::Folder;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::Command;
 
 use rustix::process::Signal;
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 use shoal_records::Codec;
 
 use crate::foreign::{fetched, java, source};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use shoal_local::private_address;
+use shoal_local_cluster::private_address;
 
 use crate::harness::{Expect, Folder, SHOAL};
 

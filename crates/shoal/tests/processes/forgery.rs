@@ -8,7 +8,7 @@ use std::thread::{sleep, spawn};
 use std::time::Duration;
 
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
-use shoal_local::{Locks, private_address};
+use shoal_local_cluster::{Locks, private_address};
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Folder, PATIENCE, eventually};

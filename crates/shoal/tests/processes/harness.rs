@@ -7,7 +7,7 @@ use std::thread::{panicking, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_client::NewTopic;
-use shoal_local::{Layout, LocalCluster, Locks, Process, private_address};
+use shoal_local_cluster::{Layout, LocalCluster, Locks, Process, private_address};
 use tempfile::TempDir;
 
 pub const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");

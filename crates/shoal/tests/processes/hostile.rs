@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, RecvFlags, SocketFlags, SocketType};
 use shoal_auth::scram::Opening;
 use shoal_auth::{Hash, Password};
-use shoal_local::Locks;
+use shoal_local_cluster::Locks;
 use shoal_records::Codec;
 
 use crate::bad_frames::{batch, framed, send};

@@ -1,6 +1,6 @@
 //! The official Java client, with its stock settings. `tests/java/Client.java` does its own checking.
 
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 
 use crate::foreign;
 use crate::harness::{Cluster, Expect};

@@ -9,7 +9,7 @@ use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use shoal_base::Batch;
 use shoal_client::{Target, check};
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 use shoal_records::Codec;
 
 use crate::foreign;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use shoal_local::private_address;
+use shoal_local_cluster::private_address;
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, eventually, shoal};

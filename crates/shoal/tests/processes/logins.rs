@@ -7,7 +7,7 @@ use std::process::Command;
 
 use shoal_auth::{Hash, Password};
 use shoal_client::{Login, Mechanism};
-use shoal_local::Locks;
+use shoal_local_cluster::Locks;
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};

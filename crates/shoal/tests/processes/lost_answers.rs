@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use kafka_protocol::messages::ApiKey;
-use shoal_local::{Process, private_address};
+use shoal_local_cluster::{Process, private_address};
 
 use crate::harness::{Expect, Folder, PATIENCE, shoal};
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use shoal_local::{Signal, private_address};
+use shoal_local_cluster::{Signal, private_address};
 
 use crate::harness::{Cluster, Expect, Folder, shoal};
 

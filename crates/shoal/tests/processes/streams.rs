@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use rustix::process::Signal;
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 
 use crate::foreign::{java, source};
 use crate::harness::{Cluster, Expect, eventually};

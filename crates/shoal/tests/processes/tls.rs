@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use kafka_protocol::messages::MetadataRequest;
 use shoal_client::{Client, Config, Connection, Error, Security};
-use shoal_local::private_address;
+use shoal_local_cluster::private_address;
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 
 use crate::foreign::java;
 use crate::harness::{Cluster, Expect, PATIENCE, eventually};

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use shoal_local::Locks;
+use shoal_local_cluster::Locks;
 
 use crate::harness::{Cluster, Folder};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpStream};
 
-use shoal_local::{Layout, LocalCluster, Process, Signal, private_address};
+use shoal_local_cluster::{Layout, LocalCluster, Process, Signal, private_address};
 
 use crate::harness::{Cluster, Expect, Folder, eventually, new_topic, shoal};
 use crate::kcat::Kcat;

@@ -241,7 +241,7 @@ fn after_a_flood_from_many_givers() -> Rig {
     rig
 }
 
-/// `journal/bug-coarsened-ids-refuse-newcomers.md`
+/// `journal/bugs/coarsened-ids-refuse-newcomers.md`
 #[test]
 #[should_panic(expected = "a new producer is refused")]
 fn a_new_producer_can_begin_although_ids_were_coarsened() {
@@ -266,7 +266,7 @@ fn a_first_batch_is_stored_once_although_ids_were_coarsened() {
     assert!(check != Next, "a first batch with a new timestamp passes for a new one");
 }
 
-/// `journal/bug-forged-producers.md`
+/// `journal/bugs/forged-producers.md`
 #[test]
 #[should_panic(expected = "a forged flood gets a new producer refused")]
 fn without_logins_a_forged_flood_gets_no_new_producer_refused() {

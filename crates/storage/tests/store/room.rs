@@ -42,7 +42,7 @@ fn cpu_time_of_this_thread() -> Duration {
     Duration::from_millis(10 * user_ticks.parse::<u64>().unwrap())
 }
 
-/// See `journal/bug-deletion-on-full-disk-hangs.md`.
+/// See `journal/bugs/deletion-on-full-disk-hangs.md`.
 #[test]
 fn removing_a_log_of_many_segments_from_a_disk_that_takes_no_writes_holds_up_no_turn() {
     let disk = shoal_disk::MemoryDisk::new();

@@ -4,10 +4,10 @@ use std::mem;
 use std::task::Poll;
 
 use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::fetch_request::FetchPartition;
 use shoal_metadata::{Image, Operation};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::fetch_request::FetchPartition;
 
 use super::budget::Budget;
 use super::racks::Whereabouts;

@@ -2,7 +2,7 @@
 //! the partition again. Other clients need that batch to reach the end of a compacted partition, so it is kept only from
 //! fetches that look like kafka-go's. Whoever sends those stays before the gap until a record follows it, and misses none.
 
-use shoal_wire::messages::FetchRequest;
+use shoal_kafka_codec::messages::FetchRequest;
 
 use super::CLOSING_EPOCH;
 

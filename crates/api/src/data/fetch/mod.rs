@@ -20,11 +20,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
 use shoal_metadata::{Delta, Image, QuotaKey};
 use shoal_replication::{Reader, Replicas};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
-use shoal_wire::messages::{FetchRequest, FetchResponse};
 
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;

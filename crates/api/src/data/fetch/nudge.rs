@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_base::{BrokerId, Moment, earliest, mark};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::FetchResponse;
+use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_metadata::{Delta, Duty, Image};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::FetchResponse;
-use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use uuid::Uuid;
 
 use crate::ConnectionId;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::Frame;
+use shoal_kafka_codec::Writer;
 use shoal_replication::Replicas;
-use shoal_wire::Writer;
 use slab::Slab;
 
 use super::cursor::{Cursor, Part};

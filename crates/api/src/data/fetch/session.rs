@@ -5,9 +5,9 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Account, Frame, Moment, mark};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::FetchRequest;
 use shoal_replication::Replicas;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::FetchRequest;
 use slab::Slab;
 use uuid::Uuid;
 

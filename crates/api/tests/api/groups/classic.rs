@@ -1,11 +1,13 @@
 //! The classic protocol, step by step.
 
 use bytes::Bytes;
-use shoal_wire::StrBytes;
-use shoal_wire::messages::join_group_request::JoinGroupRequestProtocol;
-use shoal_wire::messages::leave_group_request::MemberIdentity;
-use shoal_wire::messages::offset_delete_request::{OffsetDeleteRequestPartition, OffsetDeleteRequestTopic};
-use shoal_wire::messages::sync_group_request::SyncGroupRequestAssignment;
+use shoal_kafka_codec::StrBytes;
+use shoal_kafka_codec::messages::join_group_request::JoinGroupRequestProtocol;
+use shoal_kafka_codec::messages::leave_group_request::MemberIdentity;
+use shoal_kafka_codec::messages::offset_delete_request::{
+    OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
+};
+use shoal_kafka_codec::messages::sync_group_request::SyncGroupRequestAssignment;
 
 use super::*;
 use crate::cluster::Client;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use shoal_base::TopicId;
+use shoal_kafka_codec::messages::consumer_group_heartbeat_request::TopicPartitions;
+use shoal_kafka_codec::messages::leave_group_request::MemberIdentity;
 use shoal_metadata::{Operation, ResourceKind};
-use shoal_wire::messages::consumer_group_heartbeat_request::TopicPartitions;
-use shoal_wire::messages::leave_group_request::MemberIdentity;
 
 use super::*;
 use crate::locked::allowing;

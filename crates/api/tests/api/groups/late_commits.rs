@@ -1,6 +1,6 @@
 //! A commit that arrives late, over a connection that its client has left, undoes none that the client has made since.
 
-use shoal_wire::messages::{DeleteGroupsRequest, OffsetFetchRequest};
+use shoal_kafka_codec::messages::{DeleteGroupsRequest, OffsetFetchRequest};
 
 use super::offsets::committed;
 use super::*;
@@ -34,7 +34,12 @@ fn takes(cluster: &mut Cluster, client: Client, request: &OffsetCommitRequest) -
 }
 
 /// The request arrives after its client has closed the socket, and the close never does.
-fn send_late<R: shoal_wire::Request>(cluster: &mut Cluster, client: Client, version: i16, request: &R) {
+fn send_late<R: shoal_kafka_codec::Request>(
+    cluster: &mut Cluster,
+    client: Client,
+    version: i16,
+    request: &R,
+) {
     cluster.gone.push(client.id);
     cluster.send(client, version, request);
     cluster.wait(5000);

@@ -6,11 +6,13 @@ mod late_commits;
 mod offsets;
 
 use shoal_base::{BrokerId, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Partition, Record, Topic};
-use shoal_view::UNLISTED_TAG;
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
-use shoal_wire::messages::*;
+use shoal_status::UNLISTED_TAG;
 use uuid::Uuid;
 
 pub use self::consumer::join_request;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use shoal_api::{Output, Request};
 use shoal_base::TopicId;
+use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopic};
 use shoal_metadata::TopicConfig;
 use shoal_storage::Limits;
-use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopic};
 
 use super::*;
 use crate::cluster::{Broker, UUID, frame_of};
@@ -129,7 +129,7 @@ fn a_new_coordinator_shows_nothing_until_its_whole_log_is_committed() {
 
 #[test]
 fn a_member_that_repeats_its_join_at_once_is_not_refused_at_once() {
-    use shoal_wire::messages::ConsumerGroupHeartbeatRequest as Beat;
+    use shoal_kafka_codec::messages::ConsumerGroupHeartbeatRequest as Beat;
     let mut cluster = cluster(1);
     cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
     move_coordinator(&mut cluster, 1);

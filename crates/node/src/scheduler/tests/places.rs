@@ -37,7 +37,7 @@ fn at_a_full_broker_a_flood_of_strangers_does_not_push_out_a_login_from_another_
     assert!(outlasts_a_flood(false, |id| 1 + id as u16 % 3));
 }
 
-/// See `journal/bug-nobody-locks-out.md`.
+/// See `journal/bugs/nobody-locks-out.md`.
 #[test]
 #[should_panic(expected = "pushed out by strangers at many addresses")]
 fn nor_does_a_flood_from_more_addresses_than_there_are_places() {

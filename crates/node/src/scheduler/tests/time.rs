@@ -287,7 +287,7 @@ fn many_tenants_that_begin_together_with_long_lists_hold_up_no_write_for_a_secon
     assert!(waited < ms(1000), "{waited:?}");
 }
 
-/// `journal/bug-many-users-stop-writes.md`
+/// `journal/bugs/many-users-stop-writes.md`
 #[test]
 #[should_panic(expected = "a write waits behind requests that looked harmless")]
 fn nor_do_they_with_short_requests_that_take_long() {

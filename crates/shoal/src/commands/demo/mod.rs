@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use shoal_bench::{Plan, Report};
-use shoal_local::{Interrupt, Layout, LocalCluster, View, private_address};
+use shoal_local_cluster::{Interrupt, Layout, LocalCluster, View, private_address};
 
 use self::ticker::Ticker;
 

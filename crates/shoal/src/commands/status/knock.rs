@@ -8,7 +8,7 @@ use std::time::Duration;
 use shoal_base::BrokerId;
 use shoal_client::{Client, Error};
 use shoal_metadata::words;
-use shoal_view::{Finding, Health, Status};
+use shoal_status::{Finding, Health, Status};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Serialize;
 use shoal_client::{BrokerId, Client, Target};
 use shoal_metadata::words::number;
-use shoal_view::{BrokerStatus, Question, Second, Status, Traffic};
+use shoal_status::{BrokerStatus, Question, Second, Status, Traffic};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 

@@ -11,7 +11,7 @@ use console::{StyledObject, style};
 use shoal_base::BrokerId;
 use shoal_client::Client;
 use shoal_metadata::words::{self, count, number};
-use shoal_view::{BrokerState, BrokerStatus, Health, Status};
+use shoal_status::{BrokerState, BrokerStatus, Health, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 

@@ -5,7 +5,7 @@ use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, Version, Versions}
 use shoal_metadata::{
     Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, Unreadable, VoterStatus,
 };
-use shoal_view::Sample;
+use shoal_status::Sample;
 
 use super::describe;
 

@@ -1,7 +1,7 @@
 """A consumer group that checks itself, with a thread for each member. See faults/rig/members.rs.
 
 It keeps as many members as a file says, and ends when that says 0. A failed check ends it with status 1.
-It steers clear of two races in librdkafka, which journal/bug-librdkafka-rereads.md tells of.
+It steers clear of two races in librdkafka, which journal/bugs/librdkafka-rereads.md tells of.
 """
 
 import os

@@ -6,7 +6,7 @@ use std::process::{Command, ExitStatus, Output};
 use std::thread;
 use std::time::Instant;
 
-use shoal_local::{Process, Signal};
+use shoal_local_cluster::{Process, Signal};
 use tokio::runtime::{self, Runtime};
 
 use super::disk::Disk;

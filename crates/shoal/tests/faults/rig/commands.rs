@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use shoal_view::Status;
+use shoal_status::Status;
 
 use super::cluster::client_address;
 use super::{Broker, Cluster, wait_for};

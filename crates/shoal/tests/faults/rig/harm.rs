@@ -1,6 +1,6 @@
 //! Faults that take more than one step to bring about.
 
-use shoal_local::Signal;
+use shoal_local_cluster::Signal;
 
 use super::cluster::note;
 use super::{Broker, Cluster};

@@ -7,7 +7,7 @@ use std::slice;
 use std::time::Instant;
 
 use shoal_client::{Edge, Group};
-use shoal_local::Process;
+use shoal_local_cluster::Process;
 
 use super::cluster::{client_address, note, test_folder};
 use super::{Broker, Cluster, wait_for};

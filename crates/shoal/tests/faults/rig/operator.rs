@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use shoal_client::{Client, Config};
-use shoal_view::{Health, Status};
+use shoal_status::{Health, Status};
 
 use super::cluster::{client_address, http_address};
 use super::{Broker, Cluster, wait_for};

@@ -4,8 +4,8 @@ use std::fmt::Debug;
 
 use shoal_auth::{Credential, Hash, Password};
 use shoal_client::Security;
-use shoal_wire::Request;
-use shoal_wire::messages::*;
+use shoal_kafka_codec::Request;
+use shoal_kafka_codec::messages::*;
 
 use super::probe::{PASSWORD, Probe, as_user};
 use super::samples::{self, Visitor, add, of};

@@ -1,7 +1,7 @@
 //! Topics, configs and the cluster.
 
-use shoal_wire::StrBytes;
-use shoal_wire::messages::*;
+use shoal_kafka_codec::StrBytes;
+use shoal_kafka_codec::messages::*;
 use uuid::Uuid;
 
 use super::probe::{Probe, named};

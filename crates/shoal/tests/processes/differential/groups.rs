@@ -1,7 +1,7 @@
 //! Consumer groups of both protocols, and their offsets.
 
-use shoal_wire::StrBytes;
-use shoal_wire::messages::*;
+use shoal_kafka_codec::StrBytes;
+use shoal_kafka_codec::messages::*;
 
 use super::probe::{Probe, named};
 use super::samples::{add, of};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use shoal_local::{Process, private_address};
+use shoal_local_cluster::{Process, private_address};
 
 use super::probe::PASSWORD;
 use crate::foreign::java;

@@ -14,7 +14,7 @@ mod samples;
 
 use std::collections::BTreeSet;
 
-use shoal_local::Locks;
+use shoal_local_cluster::Locks;
 
 use self::answer::Answer;
 use self::kafka::Kafka;

@@ -4,8 +4,8 @@ use std::fmt::Debug;
 
 use shoal_auth::{Hash, Password};
 use shoal_client::{Client, Config, Connection, Error, Login, Mechanism, NewTopic, Security};
-use shoal_wire::Request;
-use shoal_wire::messages::{ApiKey, TopicName};
+use shoal_kafka_codec::Request;
+use shoal_kafka_codec::messages::{ApiKey, TopicName};
 use tokio::runtime::{Builder, Runtime};
 use uuid::Uuid;
 

@@ -1,6 +1,6 @@
 //! Setting and finding client quotas.
 
-use shoal_wire::messages::*;
+use shoal_kafka_codec::messages::*;
 
 use super::probe::Probe;
 use super::samples::{add, of};

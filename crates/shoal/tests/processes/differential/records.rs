@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use shoal_base::Sequence;
+use shoal_kafka_codec::messages::*;
 use shoal_records::{BatchBuilder, Codec};
-use shoal_wire::messages::*;
 use uuid::Uuid;
 
 use super::probe::{Probe, named};

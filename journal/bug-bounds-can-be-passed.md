@@ -1,18 +1,0 @@
-# bounds-can-be-passed
-
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** The bounds on a broker's memory add up to over 1 GB, and a new coordinator loads groups past its limit, by up to 128 MiB and the reserves for each partition of `__consumer_offsets` that it takes over. Give a broker 2 GB if its clients may be hostile, and give rights on groups by name. `limits::a_coordinator_takes_over_no_more_groups_than_it_has_room_for` is expected to fail.
-
-**Met:** under attack.
-
-**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
-
-[request-costs](request-costs.md) lists what is counted. A coordinator that is past its limit used to let no group grow. It now lets [those of modest users](bug-shared-limits-used-up.md) grow. Nothing was built against the loading itself, for these reasons.
-
-| Way | Why not |
-|---|---|
-| Load no partition that does not fit | Its honest groups would have no coordinator, in the very failover that they are promised to live through (P56). |
-| Give each of the 50 partitions a fiftieth of the limit | That bounds any take-over, but leaves a group 5 MiB. One that reads 40,000 partitions has 4 MB of offsets alone. |
-| Lower a broker's limit by what it may inherit | Leaders move. A client fills some partitions, waits until they have moved, and fills others. |
-| Leave the largest owner's groups on disk | It would close the hole, and records now name the owner. But a group that is not in memory must never be taken for one that does not exist, and must still expire, be listed and be deleted. That is a second kind of group, with a wrong answer as the price of any mistake. |

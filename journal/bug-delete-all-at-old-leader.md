@@ -1,9 +1,0 @@
-# delete-all-at-old-leader
-
-**Status:** fixed. **Kind:** B.
-
-**Found by:** the survey of `a6a1108`, by reading.
-
-This was seen by reading. A DeleteRecords of everything, sent to a replaced leader, deleted only up to that leader's old end, and reported
-success. The cause and the fix are those of [stale-delete-records](bug-stale-delete-records.md), whose script asks for this too. That half
-of the script was not seen to fail by itself.

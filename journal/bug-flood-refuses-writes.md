@@ -1,28 +1,0 @@
-# flood-refuses-writes
-
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** A burst that the disks need more than 2.8 s for is refused with a retriable error. A broker takes on 64 MiB at once, so that takes disks which write less than about 25 MB a second. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
-
-**Met:** in overload.
-
-**Found by:** a trial of a flood, before the survey of `a6a1108` listed it.
-
-**How it showed.** Producers were refused 2,500 times for too few replicas ([fairness](fairness.md)). That run has not been repeated.
-An independent check then showed a plainer refusal: with syncs of 50 ms and 200 connections that each write 500 kB, over 1,100 of 1,200 writes were answered with a time-out. Once one write has waited 2.8 s, the leader gives up on all, and refuses the next at once.
-
-**The cause** was not the disks. A link carries 16 MiB that its follower has not synced. A partition that found this window full was fed like a follower that is catching up: one megabyte, and then nothing until that was synced.
-So a flood slowed its own partition to a sixteenth, 20 MB a second here, and kept it there. The 64 MiB that a broker takes on then needed over 3 s.
-
-**The fix.** A partition whose producers are waiting for that follower has a queue of its own, whose rounds overlap until half the window is in flight (`replication/src/catch_up/rounds.rs`). The other half is left to partitions that are not behind.
-Rebuilds, and followers that no write waits for, go on as before.
-
-**The tests.** `floods::a_burst_that_overflows_the_links_is_not_refused`, in the simulator. Without the fix it refused 34 of 100 writes. The case `overload-refuses-nothing` got 75 and 90 of its 1,200 writes through without the fix, and all of them in five runs of
-five with it, on a very busy machine. Its verdict does depend on the machine's speed.
-
-**Attempts that failed.**
-
-- We let a broker that may shed load take on only what it had answered in the last second, and 8 MiB at first. 146 writes of the case were acknowledged where 71 had been, and it broke `a_flood_is_shed_though_it_makes_a_disks_syncs_long`.
-- The first form of the fix sent a partition back to the slow queue whenever its batches had left memory. The simulator's test passed, and the case got no more than 702 writes through.
-
-**The cost.** During a flood, a write to another partition on the same link may queue behind 8 MiB at the follower, where it was one. We did not measure that.

@@ -1,72 +1,0 @@
-# rare-seeds-stall
-
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** Fresh seeds of the simulator still fail now and then: 3 of the last 5,000, which were not traced. In two, acknowledged records were lost silently after more disks had forgotten than the promises allow for. In the third, a deletion that was given up took a new topic. Of earlier seeds, one had no controller after a blackout while a voter's metadata disk hung. Three that are not mended look like faults of the checks. In a fourth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
-
-**Met:** in rare faults.
-
-**Found by:** the simulator's fresh seeds.
-
-Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The three faults of the system have scripts that were seen to fail without the fix.
-
-| Seed | What failed | The cause |
-|---|---|---|
-| 78067319 | No working leader for 15 s | [A link that hung one way passed its trial](bug-half-hung-link-passes-its-trial.md). |
-| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). |
-| 78039099 | An address led to the wrong broker | [A broker was admitted after its address was retired](bug-retired-address-admitted.md). |
-| 78053579 | No registration within 5 s of a take-over | The check, as follows. |
-
-The voter that took over had been fenced just before the others were lost, and one of those had inherited its floating address. A broker waits for such an heir to give the address up or to be fenced, since the heir
-may be adding it at that moment. The fence took 6.3 s, because new voters were seated meanwhile and had to see the silence for themselves, and the broker registered 6 ms later.
-No promise gives 5 s for that. The check now allows up to 10 s for the fence, only where the metadata shows that a voter which the run cut off had that address, and counts the 5 s from there.
-
-## Later sweeps
-
-Each fix here has a test that was seen to fail without it.
-
-**Damage brought back a demoted leader** (97002915 at `d6bdc8e`). A leader that heard no metadata had made way for its two restarted followers. The winner found damage, and gave up its standing because another trusted replica
-was live. That was the demoted one, which then led for 15 s. There were two causes. A damaged leader took a broker that is demoted for a stall for one that can take over, and no longer does. And the controller did not count the
-deposed leader among the replicas that could hold an election, so the rule that a demoted broker makes way did not apply. The script is `damage::damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader`.
-If only the demoted broker has the damaged records, the partition still cannot vouch for a follower that lacks them until that broker is well.
-
-**A voter that had taken over waited for the heir of its address** (98021578 at `d6bdc8e`). After a take-over every survivor needs a snapshot, and all ask the one voter, which limits its answers. The seed had lowered that limit
-to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it was to give the address up. A broker now always answers the pulls of a former holder of its own address. The script is
-`floating::a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
-
-**An alarm for records that could be read again** (97015435 at `d6bdc8e`). **This seed still fails.** We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
-copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not
-keep them apart. We have not changed the check, and have kept the story as a script. The trace showed two faults of the system, which are mended:
-
-- Once a disk was well, a log's damaged segments were read again one for each half second. A read that succeeds is now followed at once by that of the log's next damage
-  (`damage::once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause`).
-- An old report of unreadable records overtook a newer one, and raised seven alarms for records that could be read. Reports now bear their sender's clock, and a controller ignores one that is older than the last that it
-  heard (`failover::a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm`). A controller that has only just been elected can still believe one.
-
-**An excuse ended a moment before the election** (110000703 at `d6bdc8e`, not mended). Both followers of a new partition restarted before they had reached its first epoch, so their reports were blank, and the election rightly
-waited for the third replica. That one returned after 18 s and led for 14 ms, which stamped their logs, but fell between two looks of the check. The check then found two witnesses, and counted from the start of the wait.
-We have not changed it.
-
-**Both copies were restored** (7311999 at `4cce615`, not mended). Both disks of a partition with two copies were put back, and it then had no leader. By its trace, that is the documented wait for `shoal force-leader`, which the run gave to other partitions only. We have not shown that.
-
-**A take-over was declined** (95002924, in a working tree that is gone). The seed passes at `d6bdc8e`, so we could not trace it. The refusal is by design, and names the term with which to try again.
-
-## Seed 505849, at `af575cf4`
-
-Large packets to one broker are lost throughout, so its link hangs for 3 s now and then. A partition of two copies that it leads took writes between the hangs, and none that we saw waited 4 s.
-The check counts a link as hung for some time after each hang, joins those spells, and finds no working leader for 15 s. Seed 140016101 showed the same, and [the check was changed](replaced-tests.md#fresh-seeds-after-one-round-the-read-barrier-and-transfers). Such a leader still keeps its partition, whose writes stall for 3 s again and again.
-
-## Seed 140031641, in a working tree after `b1f27779`
-
-It is not mended. With `auto.gone.after.ms=3000`, all five voters lost power, and one returned with a hung metadata disk. The others excused it and elected a controller, which committed nothing for 17 s, until that disk was well.
-We did not find out why.
-
-## Three seeds at `e89a9c4e`
-
-None was traced, so we do not know whether the system or a check is at fault, or whether they need `one.round.acks.enable`.
-
-| Seed | What the check said |
-|---|---|
-| 140039270 | `LateRequests`: a deletion that was given up has taken the new topic. |
-| 140040318 | `NoSilentLoss`: an acknowledged record survived the disaster, and was then destroyed. |
-| 140040531 | `NoSilentLoss`: an acknowledged record is no longer served, and no alarm is open. |

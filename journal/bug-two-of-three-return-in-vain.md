@@ -1,16 +1,0 @@
-# two-of-three-return-in-vain
-
-**Status:** no fix possible. **Kind:** E.
-
-**What is left:** If three replicas lose power a moment apart, the first may be dropped from the in-sync set. If only it and one other return, the partition waits for the third or for `shoal force-leader`, though both have every record. Nothing is lost. `open_bugs::two_of_three_return_in_vain` is expected to fail.
-
-**Met:** in rare faults.
-
-**Found by:** an independent check of the promises.
-
-With half a second between the deaths it showed in three runs of three, and with all three killed at once in five of ten.
-
-Let B be dropped, and A and C then lose power. In one history nothing was written in between. In the other A and C acknowledged a write, and A comes back with its disk from before it. A and B hold the same bytes in both, and the metadata is the same.
-To elect A loses that write in the second, with just one old disk. The brief rules that promise 5 wins here, as in [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
-
-Waiting before a dead replica is dropped would make this rarer where the deaths are milliseconds apart, and would add that wait to every failover. We did not try it, since any longer gap has the same end.

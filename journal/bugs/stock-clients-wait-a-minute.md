@@ -1,0 +1,14 @@
+# stock-clients-wait-a-minute
+
+**Status:** no fix possible. **Kind:** E.
+
+**What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/stock-clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
+
+**Met:** in one fault.
+
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
+A machine without power sends no reset. A client that has written a request to it waits on that socket until its own time-out, and Kafka's protocol gives no other broker a way to interrupt it.
+Only something that can speak from the dead address ends the wait, which is what floating addresses and the proxy do ([telling-clients](../telling-clients.md)). Kafka's clients wait as long for Kafka.
+
+In the case, librdkafka's producer writes to a leader that has lost power, and has no answer after 10 s. Its time-out is 60 s, and a slow machine only lengthens the wait, so the case cannot hold by luck. Without the fault it holds.

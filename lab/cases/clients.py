@@ -1,0 +1,100 @@
+"""Clients that wait too long for a broker that has lost power, or is stuck."""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from addresses import floating
+from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host, sh, string, until
+
+# No client with stock settings gives up on a silent broker by itself as soon as this.
+TOO_LONG_S = 10
+
+
+def cut_power(cluster, broker):
+    sh(f"ip link set v{broker} down")
+    cluster.end(broker)
+
+
+@case
+def stock_clients_wait_a_minute(cluster):
+    """Without floating addresses or a proxy, a leader loses power under an untuned producer of librdkafka."""
+    from confluent_kafka import Producer
+
+    cluster.segment(3), cluster.grow(3), cluster.create("t")
+    producer = Producer({"bootstrap.servers": ",".join(host(broker) for broker in cluster.running)})
+    producer.produce("t", b"before")
+    assert producer.flush(30) == 0
+    if FAULT:
+        cut_power(cluster, cluster.leader("t"))
+    producer.produce("t", b"after")
+    return producer.flush(TOO_LONG_S) and f"the record is not acknowledged after {TOO_LONG_S} s"
+
+
+@case
+def other_clients_wait(cluster):
+    """With floating addresses, the coordinator of a consumer of KafkaJS loses power."""
+    floating(cluster, 3)
+    program, said = HERE.parents[1] / "crates/shoal/tests/clients/node/waits.js", cluster.folder / "said"
+    bootstrap = ",".join(f"10.9.0.10{broker}:9092" for broker in cluster.running)
+    with open(said, "w") as out:
+        command = ["node", program, bootstrap, "stock", "plaintext", "writer:write:t:200", "reader:read:t"]
+        modules = {"NODE_PATH": str(HERE.parents[1] / "target/node-client/node_modules")}
+        clients = subprocess.Popen(command, env={**os.environ, **modules}, stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
+    lines = lambda event: [line.split() for line in said.read_text().split("\n")[:-1] if line.startswith(event)]
+    assert until(60, lambda: lines("reader read"))
+    if FAULT:
+        cut_power(cluster, ask(1, 10, 0, string("reader")).take("hi")[1])
+    since_ms = time.time() * 1000
+    time.sleep(2 * TOO_LONG_S)
+    clients.kill()
+    times = [since_ms, *(int(words[2]) for words in lines("reader read") if int(words[2]) > since_ms), time.time() * 1000]
+    gap_s, crashes = max(b - a for a, b in zip(times, times[1:])) / 1000, len(lines("reader threw"))
+    return (gap_s > TOO_LONG_S or crashes) and f"it read nothing for {gap_s:.0f} s, and reported {crashes} crashes"
+
+
+@case
+def unlisted_client_waits(cluster):
+    """A client connects to a stalled broker and begins a request. A second later that broker loses power."""
+    floating(cluster, 3)
+    if FAULT:
+        cluster.running[2].send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+    link = socket.create_connection(("10.9.0.102", 9092))
+    link.sendall(frame(18, 0, b"")[:-1])
+    time.sleep(1)
+    cut_power(cluster, 2)
+    link.settimeout(TOO_LONG_S)
+    try:
+        link.recv(1)
+    except TimeoutError:
+        return f"its connection is not reset within {TOO_LONG_S} s"
+    except ConnectionResetError:
+        pass
+
+
+@case
+def stuck_thread_keeps_its_clients(cluster):
+    """The data thread alone is stopped, by ptrace. One client was connected before that, and one comes when it is fenced."""
+    cluster.grow(3)
+    tasks = Path(f"/proc/{cluster.running[2].pid}/task").iterdir()
+    thread = next(int(task.name) for task in tasks if (task / "comm").read_text() == "data\n")
+    link = connect(2, timeout=TOO_LONG_S)
+    time.sleep(0.5)
+    if FAULT:
+        assert LIBC.ptrace(0x4206, thread, 0, 0) == LIBC.ptrace(0x4207, thread, 0, 0) == 0  # seize, and interrupt
+    try:
+        for client in ("an old client", "a newcomer"):
+            link.sendall(frame(18, 0, b""))
+            with suppress(ConnectionResetError):
+                link.recv(1)
+            link = connect(2, timeout=TOO_LONG_S)
+    except TimeoutError:
+        return f"{client} still waits after {TOO_LONG_S} s"
+    finally:
+        LIBC.ptrace(17, thread, 0, 0)  # detach
+    return not cluster.healthy() and "the broker does not come back"

@@ -1,0 +1,217 @@
+"""One row's cluster and clients, and what the rows ask of them."""
+
+import json
+import os
+import resource
+import struct
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import probe
+import systems
+from cluster import Cluster, on_host, run
+from zones import Zones
+
+Json = dict[str, Any]
+HERE = Path(__file__).resolve().parent
+BUILT = systems.HERE.parents[1] / "target/backlog"
+CLIENTS = ("java", "librdkafka")
+# Kafka's timers are shortened, so that a row times its work and not its sleep.
+PROMPT_KAFKA = {
+    "log.cleaner.backoff.ms": 100,
+    "log.initial.task.delay.ms": 1000,
+    "leader.imbalance.check.interval.seconds": 3,
+}
+# With its stock buffers Kafka copies 2.5 MB a second over 40 ms.
+FAR_KAFKA = {
+    "socket.send.buffer.bytes": -1,
+    "socket.receive.buffer.bytes": -1,
+    "replica.socket.receive.buffer.bytes": -1,
+    "replica.fetch.max.bytes": 10 << 20,
+}
+RACK_AWARE_KAFKA = {"replica.selector.class": "org.apache.kafka.common.replica.RackAwareReplicaSelector"}
+LIVE_RATE, USUAL_S = 2000, 3
+
+
+class Row(NamedTuple):
+    about: str
+    measure: Callable[[Any], Iterator[Json]]
+    size: int  # of the small run, in the unit that `about` names
+    partitions: int = 1
+    batch_kb: int = 100  # 0 for batches of one record of 200 bytes
+    ms: float = 0  # the round trip between brokers
+    far_ms: float = 0  # and to the last of them
+    brokers: int = 3
+    leader: int = 0  # of a consumer that is behind; the first broker is usually the controller
+    beside_writers: bool = True
+    slow_reads: bool = False
+    mixed: bool = False  # keys are uneven, and every segment has old values
+    patience_s: float = 200
+    clients: Sequence[str] = CLIENTS
+
+
+def prepare() -> None:
+    systems.prepare()
+    run("javac", "-proc:none", "-cp", systems.CLASSPATH, "-d", BUILT, HERE / "Client.java")
+
+
+class Client:
+    def __init__(self, kind: str, cluster: Cluster) -> None:
+        if kind == "java":
+            options = ["-Xms1g", "-Xmx4g", "-XX:ActiveProcessorCount=4", "-XX:-UsePerfData"]
+            command = systems.java(*options, "-cp", f"{BUILT}:{systems.CLASSPATH}", "Client")
+        else:
+            command = ["env", f"PYTHONPATH={BUILT.parent}/python-client", sys.executable, HERE / "librdkafka.py"]
+        servers = ",".join(f"{host}:{systems.CLIENT_PORT}" for host in cluster.bootstrap)
+        command = on_host("clients", cluster.load_cores, [*command, servers, cluster.folder / "ledgers"])
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def __call__(self, verb: str, **call: Any) -> Json:
+        assert self.process.stdout
+        print(json.dumps({"verb": verb, **call}), file=self.process.stdin, flush=True)
+        return json.loads(self.process.stdout.readline() or sys.exit(f"the client failed to {verb}"))
+
+
+class Session:
+    """It runs in a namespace of its own, whose end is that of every process."""
+
+    def __init__(self, system: str, row: Row, data: Path, logs: Path) -> None:
+        self.system, self.row, self.is_kafka = system, row, system in systems.KAFKAS
+        self.cluster = (Zones if row.ms else Cluster)(system, {"brokers": row.brokers, "racks": 3}, data, logs)
+        self.brokers = self.cluster.brokers
+        self.widths: dict[str, int] = {}
+
+    def __enter__(self) -> "Session":
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        if self.is_kafka:
+            systems.KAFKAS[self.system] |= PROMPT_KAFKA | RACK_AWARE_KAFKA | (FAR_KAFKA if self.row.far_ms else {})
+        (self.cluster.folder / "ledgers").mkdir()
+        self.cluster.build()
+        if self.row.slow_reads:
+            run("cc", "-shared", "-fPIC", "-o", self.cluster.folder / "slow.so", HERE / "slow_reads.c", "-ldl")
+            os.environ["LD_PRELOAD"] = str(self.cluster.folder / "slow.so")
+        self.cluster.found(self.brokers[:3])
+        os.environ.pop("LD_PRELOAD", None)
+        self.java = self.client("java")
+        self.expect("three brokers", lambda: all(self.live_brokers(node) == 3 for node in range(3)))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        ended = [it.name for it in self.brokers if it.process and it.process.poll() is not None]
+        assert not ended, f"{ended} ended by themselves"
+
+    def client(self, kind: str) -> Client:
+        return Client(kind, self.cluster)
+
+    def command(self, *words: Any) -> list[str]:
+        return on_host("clients", self.cluster.load_cores, list(map(str, words)))
+
+    def address(self) -> str:
+        return f"{self.brokers[1].host}:{systems.CLIENT_PORT}"
+
+    def part_zones(self) -> None:
+        """Rows call this once their data is written."""
+        if self.row.ms:
+            self.cluster.set_round_trips(self.row.ms, self.row.far_ms)
+
+    def live_brokers(self, asked: int = 1) -> int:
+        return probe.read_metadata(probe.ask(self.brokers[asked].host, 3, 7, bytes(5)).data)[0]
+
+    def partitions(self, prefix: str = "") -> dict[tuple[str, int], Any]:
+        found = probe.read_metadata(probe.metadata(self.brokers[1].host))[1]
+        return {(topic.decode(), n): it for (topic, n), it in found.items() if topic.decode().startswith(prefix)}
+
+    def in_sync(self) -> bool:
+        found = [it for (topic, _), it in self.partitions().items() if topic in self.widths]
+        whole = sum(it.leader >= 0 and len(it.isr) == len(it.replicas) for it in found)
+        return whole == sum(self.widths.values())
+
+    def seconds_until(self, holds: Callable[[], object]) -> float:
+        """Infinite if the row's patience ran out."""
+        began = time.monotonic()
+        while time.monotonic() < began + self.row.patience_s:
+            with suppress(OSError, struct.error):
+                if holds():
+                    return time.monotonic() - began
+            time.sleep(0.02)
+        return float("inf")
+
+    def expect(self, what: str, holds: Callable[[], object]) -> None:
+        if self.seconds_until(holds) == float("inf"):
+            sys.exit(f"waited in vain for {what}")
+
+    def create(self, topics: dict[str, list[list[int]]], config: Json | None = None) -> None:
+        """Takes the replicas of each partition."""
+        for topic, replicas in topics.items():
+            least = {"min.insync.replicas": min(len(replicas[0]), 2)}
+            self.java("create", topic=topic, replicas=replicas, config=least | (config or {}))
+            self.widths[topic] = len(replicas)
+        self.expect("the new topics", self.in_sync)
+
+    def write(self, topic: str, by: Client | None = None, verb: str = "write", **call: Any) -> None:
+        (by or self.java)(verb, topic=topic, partitions=self.widths[topic], **call)
+
+    def fill(self, topic: str, mb: int) -> None:
+        """With batches of the row's size."""
+        if self.row.batch_kb:
+            full = {"batch.size": self.row.batch_kb * 1010, "linger.ms": 1000, "buffer.memory": 256 << 20}
+            self.write(topic, records=mb * 100, bytes=10_000, producers=2, settings=full)
+            return
+        # An idempotent producer has five requests in flight at most, and Kafka takes one at a time.
+        single = {"batch.size": 1, "linger.ms": 0, "enable.idempotence": False, "acks": 1, "buffer.memory": 1 << 20}
+        single["max.in.flight.requests.per.connection"] = 200
+        self.write(topic, records=mb * 10**6 // 270, bytes=200, producers=4, settings=single)
+
+    def read(self, topic: str, by: Client | None = None, **changes: Any) -> list[Json]:
+        """What each consumer got. A wrong or missing record ends the run."""
+        call = dict(ranges=[(0, 1)], seconds=self.row.patience_s, again=False, settings={})
+        return (by or self.java)("read", topic=topic, partitions=self.widths[topic], **call | changes)["readers"]
+
+    def check(self, topic: str, **changes: Any) -> Json:
+        [reader] = self.read(topic, **changes)
+        assert reader["whole"], f"{topic} could not be read to its end"
+        return reader
+
+    @contextmanager
+    def live_writers(self) -> Iterator[Callable[[], Json]]:
+        """Gives a function that tells their p99 since it was last called, beside their usual one."""
+        self.create({"live": spread(6)})
+        writer = self.client("java")
+        self.write("live", writer, "begin_writing", rate=LIVE_RATE, bytes=200, settings={"linger.ms": 0})
+        time.sleep(15 if self.is_kafka else 4)
+        writer("waits")
+        time.sleep(USUAL_S)
+        usual = writer("waits")["p99_ms"]
+        yield lambda: {"live_p99_ms": writer("waits")["p99_ms"], "usual_p99_ms": usual}
+        writer("end_writing")
+        self.check("live")
+
+    def usage(self) -> Callable[[], Json]:
+        """Gives a function that tells what the brokers have used since."""
+
+        def totals() -> Json:
+            texts = [Path(f"/proc/{it.process.pid}/io").read_text() for it in self.brokers if it.process]
+            counters = {"read_mb": "rchar:", "disk_read_mb": "read_bytes:", "written_mb": "\nwrite_bytes:"}
+            mb = {name: sum(int(it.split(key)[1].split()[0]) for it in texts) / 1e6 for name, key in counters.items()}
+            return mb | {"cpu_s": sum(it.sample() for it in self.brokers)}
+
+        before = totals()
+        return lambda: {name: amount - before[name] for name, amount in totals().items()}
+
+    def empty_page_cache(self) -> None:
+        for broker in self.brokers:
+            for path in broker.data.rglob("*"):
+                with suppress(FileNotFoundError, IsADirectoryError), open(path, "rb") as file:
+                    if os.fstat(file.fileno()).st_blocks > 64:
+                        os.fdatasync(file)
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def spread(partitions: int) -> list[list[int]]:
+    """On the first three brokers, which take turns to lead."""
+    return [[(first + n) % 3 for n in range(3)] for first in range(partitions)]

@@ -1,0 +1,127 @@
+"""The networks on which `clients` loses a rack. See docs/stock-clients.md for what each stands for."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+
+import probe
+import systems
+from cluster import CLIENTS, ROUTER, Cluster, add_host, each, ip, on_host, run
+
+PROXY, FIRST_PROXY_PORT, HTTP_PORT = "10.99.255.2", 19000, 9094
+
+
+def inside(broker, *command, text=None):
+    run("nsenter", f"--net=/run/netns/{broker.name}", *command, text=text)
+
+
+class Plain(Cluster):
+    """Nine brokers in three racks behind a router, with nothing that helps a client."""
+
+    floats = False
+
+    def __init__(self, system, folder, logs, tls):
+        super().__init__(system, {"brokers": 9, "racks": 3, "floating_ips": self.floats}, folder, logs)
+        self.load_cores = self.broker_cores = sorted(os.sched_getaffinity(0))
+        self.certificate = folder / "certificate.pem" if tls else None
+        if tls:
+            hosts = [PROXY, *(host for broker in self.brokers for host in (broker.host, broker.floating_ip) if host)]
+            key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {folder}/key.pem"
+            names = "subjectAltName=" + ",".join(f"IP:{host}" for host in hosts)
+            request = f"openssl req -x509 {key} -subj /CN=shoal -addext {names} -addext basicConstraints=CA:FALSE -out {self.certificate}"
+            subprocess.run(request.split(), check=True, capture_output=True)
+
+    def bootstrap_servers(self):
+        return ",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.bootstrap)
+
+    def flags(self, broker):
+        tls = ["--tls-cert", str(self.certificate), "--tls-key", str(self.folder / "key.pem")] if self.certificate else []
+        return super().flags(broker) + tls
+
+    def tempt(self):
+        """Does what might make this network give up on a healthy broker."""
+
+    def cut_off(self):
+        """The ids of the brokers that it has given up on."""
+        return set()
+
+    @contextmanager
+    def power(self, victims):
+        """Each host drops its own packets, which needs no router. Its kernel soon forgets the dead broker's connections."""
+        chains = (f"chain {hook} {{ type filter hook {hook} priority 0; policy drop; }}" for hook in ("input", "output"))
+        silence = "table ip silence {\n" + "\n".join(chains) + "\n}\n"
+        for broker in victims:
+            inside(broker, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
+        each(lambda broker: inside(broker, "nft", "-f", "-", text=silence), victims)
+        with self.outage(victims), self.unplugged(victims):
+            yield
+            each(lambda broker: inside(broker, "nft", "delete", "table", "ip", "silence"), victims)
+
+
+class Routed(Plain):
+    """Floating addresses, and a hook that tells the router where each is."""
+
+    floats = True
+
+
+class Nat(Routed):
+    """The same, and the router hides the clients behind its own address."""
+
+    def build(self):
+        super().build()
+        chain = f"chain out {{ type nat hook postrouting priority 100; ip saddr {CLIENTS} snat to {ROUTER}; }}"
+        run("nft", "-f", "-", text=f"table ip nat {{\n{chain}\n}}\n")
+
+
+class Segment(Plain):
+    """Floating addresses on one switch, with no hook."""
+
+    floats = True
+
+    def add_host(self, name, address):
+        if name == "clients":
+            ip(["link add switch type bridge", f"addr add {ROUTER}/15 dev switch", "link set switch up"])
+        ip([f"netns add {name}", f"link add {name} type veth peer name eth0 netns {name}", f"link set {name} master switch up"])
+        ip(["link set lo up", f"addr add {address}/15 dev eth0", "link set eth0 up"], "-n", name)
+
+    def hook(self):
+        return []
+
+
+class Proxied(Plain):
+    """Clients reach the brokers only through HAProxy, as deploy/haproxy-config sets it up."""
+
+    def build(self):
+        super().build()
+        add_host("proxy", PROXY)
+        config, script = self.logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
+        brokers = [f"{broker.node}={broker.host}" for broker in self.brokers]
+        config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(self.certificate or "")}))
+        with open(self.logs / "haproxy.log", "w") as log:
+            self.proxy = subprocess.Popen(on_host("proxy", self.load_cores, ["haproxy", "-W", "-db", "-f", config]), stdout=log, stderr=log)
+
+    def bootstrap_servers(self):
+        return f"{PROXY}:{systems.CLIENT_PORT}"
+
+    def tempt(self):
+        """Reloads the proxy, as `systemctl reload` does after a broker has been added, and then stalls a broker."""
+        idle = probe.idle_connection(PROXY)
+        self.proxy.send_signal(signal.SIGUSR2)
+        while (self.logs / "haproxy.log").read_text().count("Loading success") < 2:
+            time.sleep(0.1)
+        with self.pause(self.brokers[-1:]):
+            time.sleep(2)
+        assert probe.ends_in_a_reset(idle), "the reload has closed an idle connection without a reset"
+
+    def cut_off(self):
+        return set(map(int, re.findall(r"/broker(\d+) is DOWN", (self.logs / "haproxy.log").read_text())))
+
+    def flags(self, broker):
+        addresses = ["--advertise", f"{PROXY}:{FIRST_PROXY_PORT + broker.node}", "--http", f"{broker.host}:{HTTP_PORT}"]
+        return super().flags(broker) + addresses
+
+
+NETWORKS = {"routed": Routed, "segment": Segment, "nat": Nat, "proxy": Proxied, "plain": Plain}
