@@ -41,7 +41,7 @@ These rows repeat what the older entries say. We read those entries, and did not
 | `has_majority` | A majority is excused if it lacks the anchors, and another voter had returned before they could be lifted. | **Weaker.** A fault within two commits of a voter's return can now stop the controller where it did not before. [The guarantees](../docs/guarantees.md#restarting-a-voter-while-others-are-down) say so, and a planted bug that never lifts anchors is caught by another check. |
 | `is_gone` | A leader whose jobs hang or crawl now counts as gone. | Stricter |
 | The fault "full disk" | A reserve would have hidden it, so it takes the reserve away too. | As strict |
-| `a_journal_overwrite_that_finds_no_room_waits_for_some`, `a_voter_that_missed_the_growth_from_two_to_three_cannot_win_with_a_wiped_one` | Their text did not change, but the new reserve gave room to the write that each story needs to fail. | Weaker without a sign. **Restored:** both take the reserve away. |
+| `a_wal_overwrite_that_finds_no_room_waits_for_some`, `a_voter_that_missed_the_growth_from_two_to_three_cannot_win_with_a_wiped_one` | Their text did not change, but the new reserve gave room to the write that each story needs to fail. | Weaker without a sign. **Restored:** both take the reserve away. |
 | The producer | It gives up on the error for an evicted producer, and only after a flood has lowered the budget. | **Weaker:** this refusal cannot be retried, and after a flood the check does not ask whether it was needed. The guarantees state the limit. A script demands that a steady producer is spared. |
 | The producer | It accepts INVALID_TIMESTAMP once two clocks have been wrong, or the only one. | As strict: one wrong clock among several excuses nothing. |
 | Early deletion | Any wrong clock used to excuse it. Now only two that agree do. Backfills and tombstones are new, and get 1.5 s of slack. | Stricter |

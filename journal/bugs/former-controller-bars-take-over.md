@@ -11,4 +11,4 @@ The test shows one way to that refusal, which may not be the seed's. A broker st
 The new run believes it, although its own disk holds a later term, and the former controller is off and cannot deny it. When the restart came five seconds later, the take-over succeeded.
 
 **The fix.** A broker whose log holds an entry of a later term does not believe a pulse. Such an entry proves that a majority has elected somebody since. A later term alone would not, since a candidate may have begun it in vain.
-That covers the seed too, by whatever way the word came, if the survivor's log was as it had left it: it had led a later term itself. `own_word::a_take_over_is_not_called_off_by_the_pulse_of_an_earlier_term` failed before, and is now an ordinary test. It costs nothing.
+That covers the seed too, by whatever way the word came, if the survivor's log was as it had left it: it had led a later term itself. `own_word::a_take_over_is_not_called_off_by_the_heartbeat_of_an_earlier_term` failed before, and is now an ordinary test. It costs nothing.

@@ -14,4 +14,4 @@ blackout wait for an override. Only a second synced write before the acknowledge
 A last frame without a receipt was never acknowledged on this disk's word alone. It is kept in `journal-torn.lost` if there is room, with a warning.
 
 Tests, in `storage/tests/store/starts.rs`: `a_damaged_last_write_is_a_loss_after_a_clean_stop_and_is_kept_after_a_crash` fails without the note, and
-`a_damaged_last_write_with_a_receipt_is_a_loss_even_after_a_crash` fails with the planted bug `receipts-are-not-read`. The case holds. A clean stop costs one rename and one sync more.
+`a_damaged_last_write_with_a_commit_record_is_a_loss_even_after_a_crash` fails with the planted bug `receipts-are-not-read`. The case holds. A clean stop costs one rename and one sync more.

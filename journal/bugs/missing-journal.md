@@ -13,7 +13,7 @@ A journal cannot show that its own end is missing, so the folder now says what t
 - the journal ends before the frame that the name `id.frames.N` gives, which each start and each clean stop bring up to date;
 - one of the two files is empty, or ends with a frame. Each now always has a block behind its last frame.
 
-**Tests.** `a_journal_that_is_removed_or_cut_anywhere_is_missed_once` and `after_a_clean_stop_no_harm_to_the_journal_loses_anything_unnoticed` in
+**Tests.** `a_wal_that_is_removed_or_cut_anywhere_is_missed_once` and `after_a_clean_stop_no_harm_to_the_wal_loses_anything_unnoticed` in
 `storage/tests/store/starts.rs`, and the script `copies_whose_write_ahead_logs_were_all_emptied_do_not_pass_for_whole`. The first two fail with these rules taken out. The case holds.
 
 The simulator now checks at every start that a disk which has lost nothing keeps its id. Seed 24 broke that with our first version. A write that was in flight while its

@@ -24,7 +24,7 @@ A witness whose own disk is late still excuses others, since the cause may be sh
 A leader no longer depends on the witnesses for that: it [resigns](slow-and-lossy-leader.md) a partition whose writes are overdue because of its own disk alone.
 `droughts::so_is_one_whose_disk_crawls_beside_voters_whose_disks_do` failed without that. The 5 s of the second clock [have since been shortened](starved-failover-is-late.md).
 
-**The tests.** In `starvation.rs`: `starved_voters_replace_and_fence_a_dead_leader`, which was the expected failure and now runs eight seeds, and `a_leader_whose_journal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved`.
+**The tests.** In `starvation.rs`: `starved_voters_replace_and_fence_a_dead_leader`, which was the expected failure and now runs eight seeds, and `a_leader_whose_wal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved`.
 We saw both fail without the fix. `starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them` guards the other side. An independent check added stalls 300 ms apart, a cut of UDP and a bare majority, and nobody was fenced wrongly. None of this has run with starved real processes.
 
 **The cost.** Where a whole cluster is short of CPU, a broker that answers nobody for 5 s is now fenced, where it was not.

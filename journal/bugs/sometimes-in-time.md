@@ -15,6 +15,6 @@
 **Attempts that failed.** We first allowed breaks of 1 s, and then of 400 ms. Each broke a test of the promise that a stall of 2 s moves no leader: those tests repeat the stall after 500 ms and after 300 ms.
 For longer breaks the two demands contradict each other, and that promise wins.
 
-**The tests.** `stalls::a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced` and `stall::tests::a_prompt_job_now_and_then_does_not_end_a_stall_that_keeps_coming_back`. We saw both fail without the fix.
+**The tests.** `stalls::a_leader_whose_wal_is_in_time_only_now_and_then_is_replaced` and `stall::tests::a_prompt_job_now_and_then_does_not_end_a_stall_that_keeps_coming_back`. We saw both fail without the fix.
 
 **The cost.** This is a new reason to move leaders. It needs a broker that has been late nearly without a break for 9 s.

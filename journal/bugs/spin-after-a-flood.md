@@ -13,6 +13,6 @@ requests that went in between them counted as work, which is why the failure cam
 **What is checked now.** A turn also counts as work if it looked at a waiting request and put it off for at least a millisecond. A thread that asks for turn after turn and does nothing, or that puts a request off
 for less, still fails after 1,000 turns. One that ignored the delay and looked again at once would now pass. With only that changed, the three seeds pass, so their threads came to rest.
 
-**The test.** `floods::the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_an_echo` was seen to fail with the old check.
+**The test.** `floods::the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_a_read_index` was seen to fail with the old check.
 
 The looks do take some of a real processor, which is charged to their tenant like any other visit. That was not measured.

@@ -13,7 +13,7 @@ They and a reading found four holes. Each needs a harmed write-ahead log first, 
 | A block was kept only if its header bore a number that was still to come. One whose header was zeroed or flipped was overwritten later, with all its sound batches. | Where a frame is known to be lost, every block up to one past the last numbered block is kept, unless it is all zeros. | `starts::the_sound_batches_of_a_block_that_has_lost_its_header_are_kept` |
 | A segment that gave EIO as it was opened counted as short. What it held beyond the checkpoint was not kept, and the next start cut that off. | After a loss the start refuses, names the file, and says what to do if the error lasts. | `bad_starts::any_call_of_a_start_may_fail_once_or_for_good` |
 | A segment was renamed to `.lost` without a sync. After a crash its bytes may be in the page cache only, and a power cut then took them. | It is synced first. | `bad_starts::what_a_start_has_kept_outlasts_a_power_cut` |
-| A receipt that could not be read counted as no receipt, so a damaged last frame passed for a torn one, with no alarm. | A last frame that is not whole is a loss if the receipts or the hint cannot be read. | `starts::a_damaged_last_write_whose_receipt_cannot_be_read_is_a_loss` |
+| A receipt that could not be read counted as no receipt, so a damaged last frame passed for a torn one, with no alarm. | A last frame that is not whole is a loss if the receipts or the hint cannot be read. | `starts::a_damaged_last_write_whose_commit_record_cannot_be_read_is_a_loss` |
 
 `faults::every_disk_call_can_find_no_room` does the like to a running store. It found only that ENOSPC from a read was taken for damage, which it no longer is.
 `failing_work` fails each call of a compaction, a mend and a setting aside, with EIO and ENOSPC, and found nothing.

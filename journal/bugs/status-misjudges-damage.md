@@ -8,5 +8,5 @@
 
 Brokers now report their damaged logs, and which of those have caught up. The status names those brokers, says what the mend needs, and counts such a copy as one that takes
 writes. It is not Healthy meanwhile. Tests: `a_damaged_copy_is_named_and_takes_writes` of the status, and the script
-`a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vouches_for_it`, which checks the report. A broker lists at most 16 such copies, and of any
+`a_damaged_copy_takes_writes_while_only_the_third_could_repair_it_and_nobody_vouches_for_it`, which checks the report. A broker lists at most 16 such copies, and of any
 others the status still says that writes may be refused.

@@ -10,7 +10,7 @@ A read that fails is now tried again for only the blocks that are needed (`stora
 overwritten, so that they can never be replayed. The start is still refused if the block is in a frame, or is where the next frame would begin, or if the journal is damaged as well.
 Such a block may hold acknowledged records, and the error may pass.
 
-`a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame` (`storage/tests/store/starts.rs`) makes each block unreadable in turn, and fails without the fix.
+`a_block_of_the_wal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame` (`storage/tests/store/starts.rs`) makes each block unreadable in turn, and fails without the fix.
 It has not been tried on real processes.
 
 An independent check broke the first version in two ways. A damaged frame with only unreadable ones behind it passed for a torn last write, so acknowledged frames were overwritten with no alarm. Any

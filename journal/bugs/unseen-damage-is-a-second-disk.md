@@ -8,7 +8,7 @@
 
 Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 
-**Damaged copies mend each other** ([mending](../mending.md)), and each loses only the batches that are damaged. Test: `copies_that_are_all_damaged_in_different_records_mend_each_other`.
+**Damaged copies mend each other** ([mending](../mending.md)), and each loses only the batches that are damaged. Test: `copies_that_are_all_damaged_in_different_records_repair_each_other`.
 
 **No move gives up a copy on the strength of one that nobody has read** (`replication/src/verification.rs`).
 
@@ -21,7 +21,7 @@ Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` an
 
 Seed 8000184 broke the first form of this. The scrub had read a segment just before a bit flipped, and the check was answered from that read. It now forgets all earlier reads first
 (`a_log_is_verified_on_its_disk_although_it_has_just_been_read`, which failed before). Three of 3,000 seeds that were aimed at this broke the second form: the move ended after
-a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut`, which fails with the planted bug `move-ends-on-an-unsaved-mend`). Three of another 3,000 broke the third form, which left out
+a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_repair_would_outlast_a_power_cut`, which fails with the planted bug `move-ends-on-an-unsaved-mend`). Three of another 3,000 broke the third form, which left out
 what was in a segment and still in memory too (`a_log_is_verified_on_its_disk_although_memory_still_has_its_end`, which failed before).
 
 **Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that

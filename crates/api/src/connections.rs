@@ -48,7 +48,7 @@ impl From<SocketAddr> for Origin {
     }
 }
 
-/// The duty to answer one request. It cannot be copied, so no request is answered twice.
+/// The state to answer one request. It cannot be copied, so no request is answered twice.
 #[must_use]
 pub(crate) struct Responder {
     pub connection: ConnectionId,
@@ -58,8 +58,8 @@ pub(crate) struct Responder {
     /// The request's [`Request::memory`].
     pub memory: usize,
     /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
-    pub echo: Option<Issued>,
-    /// If it has an echo, [the index](shoal_metadata::Warrant::present_at) after which its client was still there.
+    pub read_index: Option<Issued>,
+    /// If it has a read index, [the index](shoal_metadata::Fencing token::present_at) after which its client was still there.
     pub present_at: u64,
     /// How many requests came before it on its connection.
     turn: u64,
@@ -68,7 +68,7 @@ pub(crate) struct Responder {
 impl Responder {
     /// Fails unless the request may be answered from the image.
     pub fn confirmed(&self) -> Result<(), Failure> {
-        self.echo.map(drop).ok_or_else(unconfirmed)
+        self.read_index.map(drop).ok_or_else(unconfirmed)
     }
 }
 
@@ -159,7 +159,12 @@ impl Connections {
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
-    pub fn admit(&mut self, id: ConnectionId, request: &Request, echo: Option<Issued>) -> Option<Responder> {
+    pub fn admit(
+        &mut self,
+        id: ConnectionId,
+        request: &Request,
+        read_index: Option<Issued>,
+    ) -> Option<Responder> {
         let header = request.header;
         let connection = self.open.get_mut(&id)?;
         let rights = match &connection.rights {
@@ -173,7 +178,7 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, request);
         let turn = connection.asked;
         connection.asked += 1;
-        let present_at = echo.map_or(0, |_| connection.fence.present.index);
+        let present_at = read_index.map_or(0, |_| connection.fence.present.index);
         let listener = connection.origin.listener;
         Some(Responder {
             listener,
@@ -181,7 +186,7 @@ impl Connections {
             header,
             rights,
             memory: request.memory(),
-            echo,
+            read_index,
             present_at,
             turn,
         })

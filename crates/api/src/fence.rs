@@ -107,11 +107,11 @@ impl Fence {
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
-        let is_beyond_fences = request.requires_echo() && self.present.index < forgotten;
+        let is_beyond_fences = request.requires_read_index() && self.present.index < forgotten;
         let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
         let needs_probe = is_beyond_fences
             || deletes_after_silence
-            || was_behind_fetch && (request.requires_echo() || request.deletes_offsets());
+            || was_behind_fetch && (request.requires_read_index() || request.deletes_offsets());
         // The answer to a request that it lay behind came after it was sent, and so will do.
         let needs_new_byte = deletes_after_silence || self.previous.index < forgotten;
         let probe = needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO));
@@ -120,7 +120,7 @@ impl Fence {
 
     /// Until its client has been present, any decision would fence the request, which takes the controller a trip to say.
     fn probe_of_opening(&mut self, request: &Request) -> Option<Probe> {
-        let is_due = request.requires_echo()
+        let is_due = request.requires_read_index()
             && self.present.index < self.opened.index
             && request.memory() <= LARGEST_PROBED_AHEAD;
         let sends_first_byte = self.previous.index < self.opened.index;

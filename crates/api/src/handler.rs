@@ -6,7 +6,7 @@ use shoal_base::Now;
 use shoal_replication::Replicas;
 
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::connections::Responder;
 use crate::data::Produce;
 use crate::security::Guarded;
@@ -33,9 +33,9 @@ pub(crate) trait Handler: Guarded + Send {
         None
     }
 
-    /// It is asked once, on the thread that parses. Whatever runs an errand requires an echo.
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::None
+    /// It is asked once, on the thread that parses. Whatever runs a forwarded request requires a read index.
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::None
     }
 }
 

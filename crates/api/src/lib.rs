@@ -37,11 +37,11 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_groups::Coordinator;
 use shoal_kafka_codec::messages::ApiKey;
-use shoal_metadata::{Access, Admin, Delta, QuorumStatus, Reply, Warrant};
+use shoal_metadata::{Access, Admin, Delta, FencingToken, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
 use shoal_status::{Load, Meter, Modes};
 
-use crate::admin::{EchoNeed, Errands, Gate};
+use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
@@ -76,7 +76,7 @@ pub enum Output {
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
-    Admin { token: u64, admin: Admin, warrant: Option<Warrant> },
+    Admin { token: u64, admin: Admin, fencing_token: Option<FencingToken> },
     /// For the controller too. It may be lost.
     Ask(shoal_metadata::Request),
     /// For the voters, which have no controller. It may be lost.
@@ -122,7 +122,7 @@ pub struct Api {
     gate: Gate,
     /// The requests that go to their handlers once their clients are shown to be there.
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
-    errands: Errands,
+    forwarded_requests: ForwardedRequests,
     groups: Inquiries,
 }
 
@@ -149,7 +149,7 @@ impl Api {
             index: 0,
             gate: Gate::default(),
             probed: BTreeMap::new(),
-            errands: Errands::new(seed),
+            forwarded_requests: ForwardedRequests::new(seed),
             groups: Inquiries::new(seed),
         }
     }
@@ -197,8 +197,8 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = self.gate.leave(connection, replicas);
-        let Some(to) = self.connections.admit(connection, &request, echo) else { return };
+        let read_index = self.gate.leave(connection, replicas);
+        let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
         let mut probe = None;
         if !request.pipelines()
             && let point = self.point(now.at)
@@ -222,7 +222,10 @@ impl Api {
             return self.connections.close(to, "its request needs a later cluster version");
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
-        if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {
+        if request.read_index_need == ReadIndexNeed::Description
+            && read_index.is_none()
+            && self.quorum.controller.is_some()
+        {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
         match probe {
@@ -236,7 +239,7 @@ impl Api {
 
     /// The connection's request, which has waited for a probe, goes on.
     fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut Replicas) {
-        self.errands.handle_present(connection, present.index);
+        self.forwarded_requests.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
         if let Some((handler, mut to)) = self.probed.remove(&connection)
             && let Some(fence) = self.connections.fence(connection)
@@ -259,11 +262,11 @@ impl Api {
             None => handler.handle(self, Call { now, replicas, to }),
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
-        self.errands.answer_at_once(connection, replicas.image(), &mut self.connections);
+        self.forwarded_requests.answer_at_once(connection, replicas.image(), &mut self.connections);
     }
 
     /// For how long the connection's next request must be held back, before this is asked again. An operator's request
-    /// waits for an echo. A write waits for its quota.
+    /// waits for a read index. A write waits for its quota.
     pub fn delay(
         &mut self,
         now: Moment,
@@ -273,10 +276,16 @@ impl Api {
     ) -> Duration {
         if request.pipelines() {
             ProduceQuota::delay(now, &mut self.connections, connection, request)
-        } else if self.registered && request.awaits_echo() {
+        } else if self.registered && request.awaits_read_index() {
             let arrived = self.point(now);
             self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));
-            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some(), replicas)
+            self.gate.delay(
+                now,
+                connection,
+                request.read_index_need,
+                self.quorum.controller.is_some(),
+                replicas,
+            )
         } else {
             Duration::ZERO
         }
@@ -293,14 +302,15 @@ impl Api {
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
-        self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
+        self.logins
+            .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
-        self.errands.handle_image(replicas.image());
+        self.forwarded_requests.handle_image(replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
     }
 
@@ -322,7 +332,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            has_long_drought: replicas.has_long_drought(now),
+            has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
             busiest: None,
@@ -337,7 +347,7 @@ impl Api {
     }
 
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
-        self.errands.handle_reply(token, reply);
+        self.forwarded_requests.handle_reply(token, reply);
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
@@ -360,7 +370,7 @@ impl Api {
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         outputs.extend(self.missing_topics.unsent.take().map(Output::Ask));
         outputs.extend(self.excused.take().map(Output::Excuse));
-        self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
+        self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
@@ -385,7 +395,7 @@ impl Api {
             self.connections.deadline(),
             self.fetches.deadline(),
             self.lookups.deadline(),
-            self.errands.deadline(),
+            self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
         ])
@@ -399,7 +409,7 @@ impl Api {
     /// A proposal that is lost is made again with the next image, or for the next controller.
     fn propose_decoy_key(&mut self) {
         if let Some(proposal) = self.logins.proposal_of_decoy_key() {
-            self.errands.create_unasked(Access::DECOY, || proposal);
+            self.forwarded_requests.create_unasked(Access::DECOY, || proposal);
         }
     }
 

@@ -10,7 +10,7 @@ use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{Absence, Admin, Image, Operation, QuorumStatus};
 use shoal_status::{Happening, Leaderless, Question, Status, Viewpoint};
 
-use crate::admin::{EchoNeed, unconfirmed};
+use crate::admin::{ReadIndexNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
@@ -18,9 +18,9 @@ use crate::{Api, topics};
 const UNCONFIRMED: &str = "waiting for the controller to confirm that its metadata is current";
 
 impl Handler for EnvelopeRequest {
-    fn echo_need(&self) -> EchoNeed {
+    fn read_index_need(&self) -> ReadIndexNeed {
         match read(&self.request_data) {
-            Ok(Question::Status | Question::IsCurrent) => EchoNeed::Preferred,
+            Ok(Question::Status | Question::IsCurrent) => ReadIndexNeed::Preferred,
             Ok(
                 Question::Events { .. }
                 | Question::Traffic { .. }
@@ -28,15 +28,15 @@ impl Handler for EnvelopeRequest {
                 | Question::Greedy
                 | Question::Coordinators,
             )
-            | Err(_) => EchoNeed::None,
-            Ok(_) => EchoNeed::Required,
+            | Err(_) => ReadIndexNeed::None,
+            Ok(_) => ReadIndexNeed::Required,
         }
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
         let response = match read(&self.request_data) {
-            Ok(Question::Status) => answer(&status(api, image, call.to.echo.is_some())),
+            Ok(Question::Status) => answer(&status(api, image, call.to.read_index.is_some())),
             Ok(Question::Excuse { absences }) => {
                 excuse(api, &call, &absences).map_or_else(refuse, |()| answer(&()))
             }
@@ -51,13 +51,13 @@ impl Handler for EnvelopeRequest {
                 let debtors = api.connections.throttles.report(call.now.at).debtors;
                 answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
             }
-            Ok(Question::IsCurrent) => answer(&call.to.echo.is_some()),
+            Ok(Question::IsCurrent) => answer(&call.to.read_index.is_some()),
             Ok(Question::Coordinators) => {
                 let shares =
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
                 answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
-            Ok(_) if call.to.echo.is_none() => refuse(unconfirmed()),
+            Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
@@ -154,13 +154,19 @@ fn change(api: &mut Api, call: Call<'_>, steps: Vec<Admin>) {
         return api.connections.respond(call.to, &refuse(code.into()));
     }
     let count = steps.len();
-    api.errands.run(call.now, call.to, steps.into_iter().map(Ok).collect(), move |_, mut outcomes| {
-        // A request is repeated whole if a part of it must wait, and then finds its other elections done.
-        let is_done = |outcome: &Result<(), Failure>| outcome.code() == ErrorCode::ElectionNotNeeded.code();
-        let (done, rest): (Vec<_>, Vec<_>) = (0..count).map(|_| outcomes.take()).partition(is_done);
-        let telling = if rest.is_empty() { done } else { rest };
-        telling.into_iter().collect::<Result<(), _>>().map_or_else(refuse, |()| answer(&()))
-    });
+    api.forwarded_requests.run(
+        call.now,
+        call.to,
+        steps.into_iter().map(Ok).collect(),
+        move |_, mut outcomes| {
+            // A request is repeated whole if a part of it must wait, and then finds its other elections done.
+            let is_done =
+                |outcome: &Result<(), Failure>| outcome.code() == ErrorCode::ElectionNotNeeded.code();
+            let (done, rest): (Vec<_>, Vec<_>) = (0..count).map(|_| outcomes.take()).partition(is_done);
+            let telling = if rest.is_empty() { done } else { rest };
+            telling.into_iter().collect::<Result<(), _>>().map_or_else(refuse, |()| answer(&()))
+        },
+    );
 }
 
 fn answer(body: &impl Serialize) -> EnvelopeResponse {

@@ -9,7 +9,7 @@ use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
 use shoal_replication::Replicas;
 use smallvec::SmallVec;
 
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::cluster::TooNew;
 use crate::handler::Handler;
 use crate::security::is_for_strangers;
@@ -23,7 +23,7 @@ pub struct Request {
     pub(crate) handler: Box<dyn Handler>,
     /// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
     pub(crate) client_id: SmallVec<[u8; 32]>,
-    pub(crate) echo_need: EchoNeed,
+    pub(crate) read_index_need: ReadIndexNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
     memory: usize,
@@ -78,7 +78,7 @@ impl Request {
                 header,
                 handler: Box::new(TooNew),
                 client_id,
-                echo_need: EchoNeed::None,
+                read_index_need: ReadIndexNeed::None,
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
                 growth: 0,
@@ -88,12 +88,12 @@ impl Request {
         };
         let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
-        let echo_need = message.echo_need();
+        let read_index_need = message.read_index_need();
         Ok(Self {
             header,
             handler: message,
             client_id,
-            echo_need,
+            read_index_need,
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
             growth: 0,
@@ -172,13 +172,13 @@ impl Request {
     }
 
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
-    pub fn awaits_echo(&self) -> bool {
-        self.echo_need != EchoNeed::None
+    pub fn awaits_read_index(&self) -> bool {
+        self.read_index_need != ReadIndexNeed::None
     }
 
-    /// Whether it does nothing without an echo, as is so of every change to the cluster.
-    pub(crate) fn requires_echo(&self) -> bool {
-        self.echo_need == EchoNeed::Required
+    /// Whether it does nothing without a read index, as is so of every change to the cluster.
+    pub(crate) fn requires_read_index(&self) -> bool {
+        self.read_index_need == ReadIndexNeed::Required
     }
 }
 

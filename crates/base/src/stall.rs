@@ -14,7 +14,7 @@ use crate::{Moment, earliest};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
     /// Syncing the write-ahead log.
-    Journal,
+    Wal,
     /// Writing segments and checkpoints, compacting, and removing files.
     Segments,
     /// Reading records that have left memory.
@@ -35,7 +35,7 @@ impl Work {
     /// How long one job may take. Each is many times what it takes a healthy broker at full load.
     pub const fn allowance(self) -> Duration {
         match self {
-            Self::Journal | Self::DataThread | Self::MetadataDisk => Duration::from_millis(500),
+            Self::Wal | Self::DataThread | Self::MetadataDisk => Duration::from_millis(500),
             Self::Reads | Self::Address => Duration::from_secs(1),
             Self::Backlog => Duration::from_secs(2),
             Self::Metadata => Duration::from_secs(3),
@@ -45,7 +45,7 @@ impl Work {
 
     /// Whether every write to the broker waits for this work.
     pub fn holds_up_writes(self) -> bool {
-        matches!(self, Self::Journal | Self::Backlog | Self::DataThread)
+        matches!(self, Self::Wal | Self::Backlog | Self::DataThread)
     }
 
     /// Whether a stall of this work suggests that the broker would be slow to decide, too. The data disk does not.
@@ -56,7 +56,7 @@ impl Work {
     /// Completes the sentence "The broker is too slow at ...".
     pub fn in_words(self) -> &'static str {
         match self {
-            Self::Journal => "syncing its write-ahead log",
+            Self::Wal => "syncing its write-ahead log",
             Self::Segments => "writing segments and checkpoints",
             Self::Reads => "reading records from its disk",
             Self::Backlog => "getting its backlog of records to disk",
@@ -210,7 +210,7 @@ mod tests {
 
     #[test]
     fn late_jobs_add_up_to_a_serious_stall_that_one_prompt_job_ends() {
-        let mut timer = JobTimer::new(Work::Journal);
+        let mut timer = JobTimer::new(Work::Wal);
         run(&mut timer, 0, 2000);
         run(&mut timer, 2500, 4500);
         assert!(timer.needs_probe() && !timer.stall(at(4500)).unwrap().is_serious());
@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_prompt_job_now_and_then_does_not_end_a_stall_that_keeps_coming_back() {
-        let mut timer = JobTimer::new(Work::Journal);
+        let mut timer = JobTimer::new(Work::Wal);
         for from in (0..5).map(|round| round * 2100) {
             assert_eq!(timer.stall(at(from)), None);
             run(&mut timer, from, from + 2000);
@@ -235,7 +235,7 @@ mod tests {
 
     #[test]
     fn stalls_with_300_ms_between_them_never_add_up() {
-        let mut timer = JobTimer::new(Work::Journal);
+        let mut timer = JobTimer::new(Work::Wal);
         for from in (0..50).map(|round| round * 2300) {
             run(&mut timer, from, from + 2000);
             run(&mut timer, from + 2000, from + 2010);

@@ -14,7 +14,7 @@ pub fn give_up_on_request(draft: &mut Draft, id: BrokerId, since: Duration) -> R
     let Some(broker) = draft.image().broker(id) else {
         return Err(Refusal::new(RefusalKind::UnknownBroker, format!("The cluster has no broker {id}.")));
     };
-    if !broker.health.duty.is_absent() {
+    if !broker.health.broker_state.is_absent() {
         // Clients retry this kind. After a blackout, a dead broker looks live for a few seconds.
         let message = format!("Broker {id} is up, as far as the controller knows; stop it first.");
         return Err(Refusal::new(RefusalKind::PreferredUnavailable, message));

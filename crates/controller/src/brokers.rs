@@ -3,7 +3,9 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Verdict, mark};
-use shoal_metadata::{Broker, Duty, Image, Record, Refusals, Registration, Replica, Request, Standing};
+use shoal_metadata::{
+    Broker, BrokerState, Image, Record, Refusals, Registration, Replica, ReplicaState, Request,
+};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -16,7 +18,7 @@ pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
         let earlier = fenced.len();
         for &(id, incarnation) in brokers {
             if draft.image().is_current(id, incarnation) && draft.image().is_live(id) {
-                draft.set_duty(id, Duty::Fenced, evidence.clone());
+                draft.set_broker_state(id, BrokerState::Fenced, evidence.clone());
                 fenced.push(id);
             }
         }
@@ -61,7 +63,7 @@ impl Change {
 /// Of several in one decision, the first that casts doubt counts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restart {
-    /// Its replicas keep their standings. Only its epochs as a leader end.
+    /// Its replicas keep their states. Only its epochs as a leader end.
     Heir,
     InDoubt {
         last_disk: Option<DiskId>,
@@ -82,12 +84,12 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
                 }
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
-            let (duty, cause) = match change {
-                Change::Filled => (Duty::Full, "its disk is full"),
-                Change::Stopped => (Duty::Stopped, "it was told to stop"),
-                _ => (Duty::Serving, ""),
+            let (broker_state, cause) = match change {
+                Change::Filled => (BrokerState::Full, "its disk is full"),
+                Change::Stopped => (BrokerState::Stopped, "it was told to stop"),
+                _ => (BrokerState::Serving, ""),
             };
-            draft.set_duty(from.id, duty, cause.to_owned());
+            draft.set_broker_state(from.id, broker_state, cause.to_owned());
             let is_restored =
                 matches!(change, Change::Resumed | Change::Restarted) && draft.image().may_be_old(from.id);
             let change = if is_restored { Change::Restored } else { change };
@@ -142,10 +144,12 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
         return may_join.then(|| register(image, registration, *replaces, *is_heir))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
-    match (request, broker.health.duty) {
-        (Request::Return, Duty::Fenced | Duty::Full | Duty::Demoted(_)) => Some(Change::Returned),
-        (Request::DiskFull, duty) if duty.can_become_full() => Some(Change::Filled),
-        (Request::HandOver, duty) if duty != Duty::Stopped => Some(Change::Stopped),
+    match (request, broker.health.broker_state) {
+        (Request::Return, BrokerState::Fenced | BrokerState::Full | BrokerState::Demoted(_)) => {
+            Some(Change::Returned)
+        }
+        (Request::DiskFull, broker_state) if broker_state.can_become_full() => Some(Change::Filled),
+        (Request::HandOver, broker_state) if broker_state != BrokerState::Stopped => Some(Change::Stopped),
         _ => None,
     }
 }
@@ -186,7 +190,7 @@ pub fn sweep(
             if replica.is_in_sync()
                 && let Some(&Restart::InDoubt { last_disk }) = restarted.get(&replica.broker)
             {
-                replica.standing = Standing::Suspect;
+                replica.replica_state = ReplicaState::Suspect;
                 replica.missing_disk = missing_disk(&image, replica, last_disk);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
-use shoal_metadata::{Partition, Record, Registration, Request, Standing};
+use shoal_metadata::{Partition, Record, Registration, ReplicaState, Request};
 
 use crate::draft::Draft;
 use crate::words;
@@ -59,10 +59,10 @@ impl Frames {
 }
 
 /// Nothing is left to decide, but the operator should know of a disk that loses data.
-pub fn hear_mended(draft: &mut Draft, broker: BrokerId, mut mended: Vec<PartitionId>) {
-    mended.retain(|&id| draft.image().partition(id).is_some());
-    if !mended.is_empty() {
-        let copies = words::partitions(draft.image(), &mended);
+pub fn hear_repaired(draft: &mut Draft, broker: BrokerId, mut repaired: Vec<PartitionId>) {
+    repaired.retain(|&id| draft.image().partition(id).is_some());
+    if !repaired.is_empty() {
+        let copies = words::partitions(draft.image(), &repaired);
         draft.note_damage(format!("broker {broker} found damage in {copies}, which is gone again"));
     }
 }
@@ -82,8 +82,9 @@ pub fn contradict(draft: &mut Draft, broker: BrokerId, id: PartitionId) {
 /// Ends the doubt about a broker's disk, if no replica is left that it could be about. To be called before any more of
 /// them become suspects.
 pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
-    let is_suspect =
-        |partition: &Partition| partition.replica(broker).is_some_and(|it| it.standing == Standing::Suspect);
+    let is_suspect = |partition: &Partition| {
+        partition.replica(broker).is_some_and(|it| it.replica_state == ReplicaState::Suspect)
+    };
     let is_doubted =
         draft.image().disk_of(broker).is_some_and(|disk| disk.expected.is_some() || disk.is_contradicted);
     if is_doubted && !draft.image().partitions().any(|(_, it)| is_suspect(it)) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    BrokerHealth, Delta, Duty, Event, EventKind, Fitness, Image, Lineage, Partition, Record, Replica,
-    Standing, Task,
+    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition, Record,
+    Replica, ReplicaState, Task,
 };
 
 use crate::history::History;
@@ -92,12 +92,12 @@ impl<'a> Draft<'a> {
     }
 
     pub fn can_lead(&self, replica: &Replica) -> bool {
-        replica.standing == Standing::Trusted && self.live.contains_key(&replica.broker)
+        replica.replica_state == ReplicaState::Trusted && self.live.contains_key(&replica.broker)
     }
 
     /// The smallest in-sync set with which the partition takes writes.
     pub fn min_in_sync(&self, topic: TopicId, partition: &Partition) -> usize {
-        self.image.topic(topic).map_or(partition.least_in_sync(), |it| it.config.min_in_sync_of(partition))
+        self.image.topic(topic).map_or(partition.lowest_min_isr(), |it| it.config.min_in_sync_of(partition))
     }
 
     pub fn push(&mut self, record: Record) {
@@ -118,9 +118,9 @@ impl<'a> Draft<'a> {
     }
 
     /// An empty `cause` keeps the one on record, which may still be why the broker is held down.
-    pub fn set_duty(&mut self, id: BrokerId, duty: Duty, cause: String) {
-        let before = &self.image.broker(id).expect("only a registered broker has a duty").health;
-        let mut health = before.changed_to(duty, self.age());
+    pub fn set_broker_state(&mut self, id: BrokerId, broker_state: BrokerState, cause: String) {
+        let before = &self.image.broker(id).expect("only a registered broker has a state").health;
+        let mut health = before.changed_to(broker_state, self.age());
         if !cause.is_empty() {
             health.cause = cause;
         }
@@ -130,7 +130,7 @@ impl<'a> Draft<'a> {
     /// The one way to change a broker's health. All of its waits begin anew.
     pub fn set_health(&mut self, id: BrokerId, mut health: BrokerHealth) {
         (health.since, health.since_unix_ms) = (self.age(), self.now.unix_ms);
-        if health.duty == Duty::Serving && health.hold_down.is_zero() {
+        if health.broker_state == BrokerState::Serving && health.hold_down.is_zero() {
             health.cause.clear();
         }
         self.push(Record::HealthChanged(id, Box::new(health)));
@@ -157,9 +157,13 @@ impl<'a> Draft<'a> {
             None => Lead::Lost,
         };
         for broker in removed {
-            self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
+            self.edit_election_history(id, |election_history| {
+                election_history.add_removal(broker, after.epoch)
+            });
         }
-        for replica in after.replicas.iter_mut().filter(|replica| replica.standing != Standing::Suspect) {
+        for replica in
+            after.replicas.iter_mut().filter(|replica| replica.replica_state != ReplicaState::Suspect)
+        {
             replica.missing_disk = None;
         }
         self.push(Record::PartitionChanged(id, after));
@@ -171,11 +175,11 @@ impl<'a> Draft<'a> {
         self.image.first_epochs.passing(epoch).into_iter().for_each(|record| self.push(record));
     }
 
-    pub fn edit_lineage(&mut self, id: PartitionId, edit: impl FnOnce(&mut Lineage)) {
-        let mut lineage = self.image.lineage(id).cloned().unwrap_or_default();
-        edit(&mut lineage);
-        if self.image.lineage(id) != Some(&lineage) {
-            self.push(Record::LineageChanged(id, Box::new(lineage)));
+    pub fn edit_election_history(&mut self, id: PartitionId, edit: impl FnOnce(&mut ElectionHistory)) {
+        let mut election_history = self.image.election_history(id).cloned().unwrap_or_default();
+        edit(&mut election_history);
+        if self.image.election_history(id) != Some(&election_history) {
+            self.push(Record::ElectionHistoryChanged(id, Box::new(election_history)));
         }
     }
 

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Sender, earliest, mark};
-use shoal_metadata::{Broker, Claim, Duty, FloatingIp, Image, Record, Request, words};
+use shoal_metadata::{Broker, BrokerState, Claim, FloatingIp, Image, Record, Request, words};
 
 use crate::draft::Draft;
 
@@ -66,8 +66,9 @@ impl Floating {
     fn hear_claim(&mut self, draft: &mut Draft, from: Sender, claim: &Claim) -> Option<Request> {
         let (ip, claimant) = (claim.registration.floating_ip?, (from.id, from.incarnation));
         let on_record = draft.image().broker(from.id);
-        let may_return =
-            |it: &Broker| it.health.duty == Duty::Fenced && it.registration.floating_ip == Some(ip);
+        let may_return = |it: &Broker| {
+            it.health.broker_state == BrokerState::Fenced && it.registration.floating_ip == Some(ip)
+        };
         if claim.registration.sender() != from
             || on_record.map(Broker::incarnation) != claim.replaces
             || !claim.versions.contains(draft.image().version)
@@ -144,8 +145,9 @@ impl Floating {
     /// For how long an address stays with a holder that is not live.
     fn kept_until(&self, draft: &Draft, ip: IpAddr, owner: Option<&Broker>) -> Option<Moment> {
         let holder = draft.image().floating_ip(ip)?.holder;
-        let stopping =
-            owner.filter(|owner| owner.health.duty == Duty::Stopped && holder == Some(run_of(owner)));
+        let stopping = owner.filter(|owner| {
+            owner.health.broker_state == BrokerState::Stopped && holder == Some(run_of(owner))
+        });
         let stopping = stopping.map(|owner| draft.history.unchanged_for(owner, STOPPED_OWNER_KEEPS));
         self.claimed_until(ip).or(stopping)
     }
@@ -173,7 +175,13 @@ impl<'a> Heirs<'a> {
         let candidates = self.0.values_mut().filter(|(broker, _)| has_same_family(broker));
         let (heir, held) = candidates.min_by_key(|(broker, held)| {
             let is_new = Some(run_of(broker)) != sitting;
-            (broker.hook_fails, broker.health.duty.is_demoted(), is_new, broker.rack() == owner.rack(), *held)
+            (
+                broker.hook_fails,
+                broker.health.broker_state.is_demoted(),
+                is_new,
+                broker.rack() == owner.rack(),
+                *held,
+            )
         })?;
         if Some(run_of(heir)) != sitting {
             *held += 1;

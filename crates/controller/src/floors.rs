@@ -8,7 +8,8 @@ use crate::draft::Draft;
 /// Ignores a floor that is covered by one on record.
 pub fn raise(draft: &mut Draft, id: PartitionId, floor: Floor) {
     let known = draft.image().topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
-    if floor.offset > 0 && !known.iter().any(|known| known.covers(floor, draft.image().lineage(id))) {
+    if floor.offset > 0 && !known.iter().any(|known| known.covers(floor, draft.image().election_history(id)))
+    {
         draft.push(Record::FloorRaised(id, floor));
     }
 }

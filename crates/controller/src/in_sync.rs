@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, PartitionId, Sender, mark};
-use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Purpose, Standing};
+use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Purpose, ReplicaState};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -20,16 +20,18 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
             after.replicas.iter_mut().filter(|it| it.broker != leader.id && proposal.names(it.broker))
         {
             mark!("controller: a leader makes way for a follower that holds more");
-            if replica.standing != Standing::Trusted {
+            if replica.replica_state != ReplicaState::Trusted {
                 // No leader has spared the log on which its pair rests.
-                draft.edit_lineage(proposal.partition, |it| it.pairs_from = Some(before.epoch.next()));
+                draft.edit_election_history(proposal.partition, |it| {
+                    it.pairs_from = Some(before.epoch.next())
+                });
             }
-            (replica.standing, after.leader) = (Standing::Trusted, Some(replica.broker));
+            (replica.replica_state, after.leader) = (ReplicaState::Trusted, Some(replica.broker));
         }
     } else if is_sound {
         for replica in &mut after.replicas {
             let vouched = proposal.names(replica.broker);
-            replica.standing = if vouched { Standing::Trusted } else { Standing::Behind };
+            replica.replica_state = if vouched { ReplicaState::Trusted } else { ReplicaState::Behind };
         }
         if !draft.is_serving(leader.id) {
             // A leader that is full or demoted may just have vouched for its successor.
@@ -49,13 +51,15 @@ fn fall_back_on_pair(draft: &mut Draft, partition: &mut Partition, proposal: &In
     mark!("controller: a lone leader's records are pinned");
     let (leader, epoch) = (partition.leader, partition.epoch);
     for replica in partition.replicas.iter_mut().filter(|it| Some(it.broker) != leader) {
-        replica.standing = match replica.standing {
-            _ if !proposal.names(replica.broker) => Standing::Behind,
-            Standing::Trusted if pin.paired_in.next() == epoch => Standing::Trusted,
-            _ => Standing::Suspect,
+        replica.replica_state = match replica.replica_state {
+            _ if !proposal.names(replica.broker) => ReplicaState::Behind,
+            ReplicaState::Trusted if pin.paired_in.next() == epoch => ReplicaState::Trusted,
+            _ => ReplicaState::Suspect,
         };
     }
-    draft.edit_lineage(proposal.partition, |lineage| lineage.pin = Some((epoch, pin.end)));
+    draft.edit_election_history(proposal.partition, |election_history| {
+        election_history.pin = Some((epoch, pin.end))
+    });
 }
 
 /// The partition, unless the proposal is out of date.
@@ -70,7 +74,7 @@ pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) 
 fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &InSyncProposal) -> bool {
     let distinct = partition.brokers().filter(|&broker| proposal.names(broker)).count();
     distinct == proposal.members.len()
-        && distinct >= partition.least_in_sync()
+        && distinct >= partition.lowest_min_isr()
         && proposal.names(leader)
         && proposal.members.iter().all(|&(id, run)| {
             (image.is_live(id) || matches!(proposal.purpose, Purpose::Pin(_))) && image.is_current(id, run)
@@ -101,25 +105,27 @@ pub fn distrust(
         let Some(before) = draft.image().partition(id).cloned() else { continue };
         let Some(at) = before.brokers().position(|holder| holder == broker) else { continue };
         // With nothing of its own to void, a new epoch would only void the others' reports and sessions.
-        let is_trusted = before.replicas[at].standing == Standing::Trusted;
+        let is_trusted = before.replicas[at].replica_state == ReplicaState::Trusted;
         let is_needless = before.leader.is_none() || versions.get(&(id, broker)) == Some(&before.version);
         if is_needless && !is_trusted && reports.of(draft.image(), id, broker).is_none() {
             continue;
         }
         let mut after = before.clone();
         if is_trusted {
-            after.replicas[at].standing = Standing::Suspect;
+            after.replicas[at].replica_state = ReplicaState::Suspect;
             news.push(id);
         }
         let able = after.replicas.iter().filter(|replica| draft.can_lead(replica));
-        if able.count() >= after.least_in_sync() {
-            after.replicas[at].standing = Standing::Behind;
+        if able.count() >= after.lowest_min_isr() {
+            after.replicas[at].replica_state = ReplicaState::Behind;
         }
         leadership::settle(draft, id, &mut after);
         // Also when nothing else differs: a new epoch voids what the copy has acknowledged or reported.
         after.epoch = before.epoch.next();
         tally.add(draft.change(id, &before, after));
-        draft.edit_lineage(id, |lineage| lineage.pairs_from = Some(before.epoch.next()));
+        draft.edit_election_history(id, |election_history| {
+            election_history.pairs_from = Some(before.epoch.next())
+        });
         versions.extend(draft.image().partition(id).map(|it| ((id, broker), it.version)));
     }
     if !news.is_empty() {

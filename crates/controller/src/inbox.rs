@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
-use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request, Warrant};
+use shoal_metadata::{Admin, FencingToken, Image, Refusal, RefusalKind, Request};
 
 use crate::admin::queue::{Asked, Queue};
 use crate::in_sync;
@@ -94,7 +94,7 @@ impl Inbox {
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogs(reports) => reports.len(),
-            Request::ReportDamage(damaged) | Request::ReportMended(damaged) => damaged.len(),
+            Request::ReportDamage(damaged) | Request::ReportRepaired(damaged) => damaged.len(),
             Request::ReportOwedCompactions(owed) => owed.len(),
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
@@ -108,8 +108,8 @@ impl Inbox {
             | Request::Return
             | Request::DiskFull
             | Request::HandOver
-            | Request::Echo(_)
-            | Request::UrgentEcho(_)
+            | Request::ReadIndex(_)
+            | Request::UrgentReadIndex(_)
             | Request::ReportClock(_)
             | Request::ReportHealth(_)
             | Request::ReportFrames(_)
@@ -130,8 +130,8 @@ impl Inbox {
         mem::take(&mut self.requests)
     }
 
-    pub fn add_admin(&mut self, token: u64, admin: Admin, warrant: Option<Warrant>) {
-        self.admins.push((token, admin, warrant));
+    pub fn add_admin(&mut self, token: u64, admin: Admin, fencing_token: Option<FencingToken>) {
+        self.admins.push((token, admin, fencing_token));
         if self.admins.len() > MOST_ADMINS {
             let shed = self.admins.shed_one().filter(|_| self.turned_away.len() < MOST_ADMINS);
             self.turned_away.extend(shed);

@@ -6,9 +6,9 @@ use shoal_metadata::{Fitness, Image};
 use smallvec::SmallVec;
 
 /// An index into [`Layout::hosts`].
-pub type Seat = usize;
+pub type HostIndex = usize;
 /// A partition's hosts, the preferred leader first.
-pub type Seats = SmallVec<[Seat; 4]>;
+pub type HostIndexes = SmallVec<[HostIndex; 4]>;
 
 /// A gap of one cannot be closed, and placement alone can leave one of two.
 const LEAST_GAP: u32 = 3;
@@ -31,7 +31,7 @@ pub struct Host {
     pub firsts: u32,
     /// Those of them that are partition 0 of their topic.
     pub topics_begun: u32,
-    pub peers: Vec<Seat>,
+    pub peers: Vec<HostIndex>,
 }
 
 pub struct Layout {
@@ -41,7 +41,7 @@ pub struct Layout {
     /// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
     /// fatal triples; more spread a dead broker's load wider.
     scatter_width: usize,
-    seats: FxHashMap<BrokerId, Seat>,
+    seats: FxHashMap<BrokerId, HostIndex>,
     /// For each pair of hosts, the partitions that both hold.
     shared: Vec<u32>,
     /// Of those, the ones that prefer the first of the pair as their leader.
@@ -78,15 +78,15 @@ impl Layout {
         layout
     }
 
-    pub fn seats(&self, brokers: impl IntoIterator<Item = BrokerId>) -> Seats {
+    pub fn seats(&self, brokers: impl IntoIterator<Item = BrokerId>) -> HostIndexes {
         brokers.into_iter().filter_map(|broker| self.seats.get(&broker).copied()).collect()
     }
 
-    pub fn brokers(&self, seats: &[Seat]) -> Vec<BrokerId> {
+    pub fn brokers(&self, seats: &[HostIndex]) -> Vec<BrokerId> {
         seats.iter().map(|&seat| self.hosts[seat].id).collect()
     }
 
-    pub fn add(&mut self, seats: &[Seat]) {
+    pub fn add(&mut self, seats: &[HostIndex]) {
         let width = self.hosts.len();
         for (position, &seat) in seats.iter().enumerate() {
             let host = &mut self.hosts[seat];
@@ -103,7 +103,7 @@ impl Layout {
         }
     }
 
-    pub fn remove(&mut self, seats: &[Seat]) {
+    pub fn remove(&mut self, seats: &[HostIndex]) {
         let width = self.hosts.len();
         for (position, &seat) in seats.iter().enumerate() {
             let host = &mut self.hosts[seat];
@@ -121,30 +121,30 @@ impl Layout {
     }
 
     /// How many of the `group` share nothing with the candidate yet.
-    pub fn strangers(&self, candidate: Seat, group: &[Seat]) -> usize {
+    pub fn strangers(&self, candidate: HostIndex, group: &[HostIndex]) -> usize {
         group.iter().filter(|&&member| self.are_strangers(member, candidate)).count()
     }
 
-    fn are_strangers(&self, a: Seat, b: Seat) -> bool {
+    fn are_strangers(&self, a: HostIndex, b: HostIndex) -> bool {
         self.shared[a * self.hosts.len() + b] == 0
     }
 
     /// In how many partitions the candidate follows the leader.
-    pub fn follows(&self, candidate: Seat, leader: Seat) -> u32 {
+    pub fn follows(&self, candidate: HostIndex, leader: HostIndex) -> u32 {
         self.led[leader * self.hosts.len() + candidate]
     }
 
     /// How many of the `group` are in the candidate's rack.
-    pub fn rack_mates(&self, candidate: Seat, group: &[Seat]) -> usize {
+    pub fn rack_mates(&self, candidate: HostIndex, group: &[HostIndex]) -> usize {
         group.iter().filter(|&&member| self.hosts[member].rack == self.hosts[candidate].rack).count()
     }
 
-    pub fn has_enough_peers(&self, seat: Seat) -> bool {
+    pub fn has_enough_peers(&self, seat: HostIndex) -> bool {
         self.hosts[seat].peers.len() >= self.scatter_width
     }
 
     /// How many new pairs the candidate would form in the `group` between hosts that both have enough peers.
-    pub fn needless_pairs(&self, candidate: Seat, group: &[Seat]) -> usize {
+    pub fn needless_pairs(&self, candidate: HostIndex, group: &[HostIndex]) -> usize {
         let is_needless = |member| self.has_enough_peers(member) && self.are_strangers(member, candidate);
         if self.has_enough_peers(candidate) { group.iter().filter(|&&it| is_needless(it)).count() } else { 0 }
     }

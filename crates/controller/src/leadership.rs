@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
-use shoal_metadata::{Duty, Fitness, Motion, Partition, Replica, Standing, Task};
+use shoal_metadata::{BrokerState, Fitness, Partition, ReassignmentRole, Replica, ReplicaState, Task};
 
 use crate::draft::{Candidate, Draft, Lead};
 use crate::{health, words};
@@ -37,7 +37,7 @@ pub fn successor(
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica) && allowed(replica.broker));
     let ranked = able.filter_map(|replica| {
         let Candidate { fitness, gained } = draft.candidate(replica.broker)?;
-        let is_leaving = replica.motion == Motion::Leaving;
+        let is_leaving = replica.reassignment_role == ReassignmentRole::Leaving;
         let is_second_choice = partition.load_leader != Some(replica.broker);
         Some((
             (
@@ -59,7 +59,9 @@ pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, Le
         let current = draft.image().partition(id).filter(|it| it.leader == Some(leader) && it.epoch == epoch);
         if let Some(before) = current.cloned() {
             draft.change(id, &before, Partition { epoch: epoch.next(), ..before.clone() });
-            draft.edit_lineage(id, |lineage| lineage.pairs_from = Some(epoch.next()));
+            draft.edit_election_history(id, |election_history| {
+                election_history.pairs_from = Some(epoch.next())
+            });
         }
     }
 }
@@ -69,19 +71,24 @@ pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     if !partition.is_moving() {
         return;
     }
-    let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
+    let remaining =
+        || partition.replicas.iter().filter(|replica| replica.reassignment_role != ReassignmentRole::Leaving);
     // One that is about to be dropped from the in-sync set takes nobody's place.
-    let has_arrived =
-        |it: &Replica| it.standing == Standing::Trusted && draft.fitness(it.broker).may(Task::StoreWrites);
-    let arrived = remaining().all(|it| it.motion == Motion::Staying || has_arrived(it));
+    let has_arrived = |it: &Replica| {
+        it.replica_state == ReplicaState::Trusted && draft.fitness(it.broker).may(Task::StoreWrites)
+    };
+    let arrived = remaining().all(|it| it.reassignment_role == ReassignmentRole::Staying || has_arrived(it));
     let able = remaining().filter(|replica| draft.can_lead(replica)).count();
     // Replicas that leave may be what keeps the partition at its topic's minimum.
     let with_leavers = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
     let minimum = draft.min_in_sync(topic, partition);
     let needed = if with_leavers >= minimum { minimum.max(2) } else { 2 };
     if arrived && able >= remaining().count().min(needed) {
-        partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
-        partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);
+        partition.replicas.retain(|replica| replica.reassignment_role != ReassignmentRole::Leaving);
+        partition
+            .replicas
+            .iter_mut()
+            .for_each(|replica| replica.reassignment_role = ReassignmentRole::Staying);
         partition.replicas.shrink_to_fit();
     }
 }
@@ -89,7 +96,7 @@ pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
 fn elect(draft: &Draft, id: PartitionId, partition: &mut Partition) {
     let sitting = partition.leader.and_then(|leader| partition.replica(leader));
     let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
-    // A leader that has lost its standing counts among the replicas that could hold an election.
+    // A leader that has lost its state counts among the replicas that could hold an election.
     partition.leader = sitting;
     partition.leader = match sitting {
         Some(leader) if draft.is_serving(leader) => sitting,
@@ -108,11 +115,13 @@ fn elect(draft: &Draft, id: PartitionId, partition: &mut Partition) {
 /// that is demoted for work that no write waits for, if the topic's minimum needs it.
 fn shrink(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
-    let Some(mut spare) = able.checked_sub(partition.least_in_sync()) else { return };
+    let Some(mut spare) = able.checked_sub(partition.lowest_min_isr()) else { return };
     let stores_writes = |replica: &Replica| {
         draft.can_lead(replica)
             && match draft.fitness(replica.broker) {
-                Fitness::Stalled => draft.image().duty(replica.broker).is_some_and(Duty::can_store_writes),
+                Fitness::Stalled => {
+                    draft.image().broker_state(replica.broker).is_some_and(BrokerState::can_store_writes)
+                }
                 fitness => fitness.may(Task::StoreWrites),
             }
     };
@@ -133,7 +142,7 @@ fn shrink(draft: &Draft, topic: TopicId, partition: &mut Partition) {
             let Some(fewer) = spare.checked_sub(1) else { continue };
             spare = fewer;
         }
-        partition.replicas[at].standing = Standing::Behind;
+        partition.replicas[at].replica_state = ReplicaState::Behind;
     }
 }
 

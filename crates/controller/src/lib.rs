@@ -14,6 +14,7 @@ mod budget;
 mod clocks;
 mod disks;
 mod draft;
+mod election_histories;
 mod floating;
 mod floors;
 mod health;
@@ -22,7 +23,6 @@ mod in_sync;
 mod inbox;
 mod layout;
 mod leadership;
-mod lineages;
 mod losses;
 mod missing_topics;
 mod names;
@@ -40,9 +40,11 @@ use std::collections::BTreeMap;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, HealthReport, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
-use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
+use shoal_metadata::{
+    Acl, Admin, AgeClock, FencingToken, Image, Record, Refusal, Request, UsageReport, words,
+};
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_warrant};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_fencing_token};
 use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
@@ -153,9 +155,9 @@ impl Controller {
         self.inbox.add_admin(token, admin, None);
     }
 
-    /// A client's request. Its warrant must be of this term.
-    pub fn handle_warranted(&mut self, token: u64, admin: Admin, warrant: Warrant) {
-        self.inbox.add_admin(token, admin, Some(warrant));
+    /// A client's request. Its fencing token must be of this term.
+    pub fn handle_with_fencing_token(&mut self, token: u64, admin: Admin, fencing_token: FencingToken) {
+        self.inbox.add_admin(token, admin, Some(fencing_token));
     }
 
     /// The verdict is dropped unless it is decided on while fresh.
@@ -215,9 +217,11 @@ impl Controller {
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
 
-                Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
+                Request::ReportDropped(dropped) => {
+                    election_histories::hear_dropped(&mut draft, from.id, &dropped)
+                }
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
-                Request::ReportMended(mended) => disks::hear_mended(&mut draft, from.id, mended),
+                Request::ReportRepaired(repaired) => disks::hear_repaired(&mut draft, from.id, repaired),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
                 }
@@ -239,8 +243,8 @@ impl Controller {
                 | Request::Claim(_)
                 | Request::ReleaseIps(_)
                 | Request::ReportHook { .. }
-                | Request::Echo(_)
-                | Request::UrgentEcho(_)
+                | Request::ReadIndex(_)
+                | Request::UrgentReadIndex(_)
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}
@@ -257,15 +261,15 @@ impl Controller {
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
-            && let Some((token, admin, warrant)) =
+            && let Some((token, admin, fencing_token)) =
                 self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
-            let admitted = warrant
+            let admitted = fencing_token
                 .as_ref()
-                .map_or(Ok(()), |warrant| check_warrant(now.at, image, warrant, &admin))
+                .map_or(Ok(()), |fencing_token| check_fencing_token(now.at, image, fencing_token, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
             let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
-            let answer = admitted.and_then(|()| desk.decide(&mut draft, admin, warrant.as_ref()));
+            let answer = admitted.and_then(|()| desk.decide(&mut draft, admin, fencing_token.as_ref()));
             reassigned.extend(moved.filter(|_| answer.is_ok()));
             replies.push((token, answer));
             if !desk.deleted_acls.is_empty() {

@@ -85,7 +85,7 @@ pub fn give_up(draft: &mut Draft, leader: BrokerId, lost: Vec<(PartitionId, Lead
         {
             let (name, offsets) = (words::partitions(image, &[id]), &skip.offsets);
             draft.note(format!("{name} is given up from offset {} until {}", offsets.start, offsets.end));
-            draft.edit_lineage(id, |lineage| lineage.add_skip(skip));
+            draft.edit_election_history(id, |election_history| election_history.add_skip(skip));
         }
     }
 }

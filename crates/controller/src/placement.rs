@@ -11,7 +11,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Task, Topic};
 use smallvec::smallvec;
 
-use crate::layout::{Layout, Seat, Seats, is_worth_evening};
+use crate::layout::{HostIndex, HostIndexes, Layout, is_worth_evening};
 
 /// What each host has of the topic that is being placed.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +51,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     // The leaders count from the start, so that followers fill exactly the gaps that they leave.
     leaders.iter().for_each(|&leader| layout.add(&[leader]));
     let place_one = |leader| {
-        let mut group: Seats = smallvec![leader];
+        let mut group: HostIndexes = smallvec![leader];
         while group.len() < copies {
             let next = follower(layout, &shares, &group);
             shares[next].copies += 1;
@@ -69,7 +69,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
 
 /// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a
 /// copy. Here that costs nothing, since no copy exists yet.
-fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats], zeal: Zeal) {
+fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [HostIndexes], zeal: Zeal) {
     let open = layout.hosts.iter().filter(|host| !host.draining);
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
@@ -92,11 +92,18 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats], z
 }
 
 /// One that is as fit as `from`, and in as good a rack. It takes a leader's place only if that leaves the leaders as even.
-fn emptier_host(layout: &Layout, shares: &[Share], group: &[Seat], from: Seat, zeal: Zeal) -> Option<Seat> {
+fn emptier_host(
+    layout: &Layout,
+    shares: &[Share],
+    group: &[HostIndex],
+    from: HostIndex,
+    zeal: Zeal,
+) -> Option<HostIndex> {
     let (giver, rest) =
-        (&layout.hosts[from], Seats::from_iter(group.iter().copied().filter(|&it| it != from)));
-    let harm = |seat: Seat| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
-    let is_better = |&seat: &Seat| {
+        (&layout.hosts[from], HostIndexes::from_iter(group.iter().copied().filter(|&it| it != from)));
+    let harm =
+        |seat: HostIndex| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
+    let is_better = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];
         zeal.closes(giver.copies, host.copies)
             && !host.draining
@@ -109,7 +116,7 @@ fn emptier_host(layout: &Layout, shares: &[Share], group: &[Seat], from: Seat, z
     (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| (harm(seat), layout.hosts[seat].copies))
 }
 
-fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> {
+fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<HostIndex> {
     let fittest = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.fitness).max();
     let hosts = layout.hosts.iter().zip(turns(layout)).enumerate();
     let mut queue: BinaryHeap<_> = hosts
@@ -128,7 +135,7 @@ fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> 
 
 /// Topics that share their keys are busiest in the same partition. If their size and the cluster's have a common factor,
 /// dealing alone would give that partition of every topic to the same few brokers.
-fn begin_elsewhere(layout: &mut Layout, leaders: &mut [Seat]) {
+fn begin_elsewhere(layout: &mut Layout, leaders: &mut [HostIndex]) {
     let Some(start) = (0..leaders.len()).min_by_key(|&at| layout.hosts[leaders[at]].topics_begun) else {
         return;
     };
@@ -146,9 +153,9 @@ fn turns(layout: &Layout) -> Vec<u32> {
     layout.hosts.iter().map(|host| host.rack).map(turn).collect()
 }
 
-fn follower(layout: &Layout, shares: &[Share], group: &[Seat]) -> Seat {
-    let is_free = |seat: &Seat| !layout.hosts[*seat].draining && !group.contains(seat);
-    let rank = |&seat: &Seat| {
+fn follower(layout: &Layout, shares: &[Share], group: &[HostIndex]) -> HostIndex {
+    let is_free = |seat: &HostIndex| !layout.hosts[*seat].draining && !group.contains(seat);
+    let rank = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];
         // The last term evens out a leader's followers, who inherit its partitions when it dies.
         let load = shares[seat].copies + host.copies + layout.follows(seat, group[0]);

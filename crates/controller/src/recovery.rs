@@ -20,12 +20,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId, Sender, Work, mark};
-use shoal_metadata::{Duty, Image, LogReport, Partition, Replica, Standing};
+use shoal_metadata::{BrokerState, Image, LogReport, Partition, Replica, ReplicaState};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
-use crate::{absentees, disks, floors, leadership, lineages, words};
+use crate::{absentees, disks, election_histories, floors, leadership, words};
 
 const EPOCH_LEAP: u32 = 10_000;
 
@@ -76,11 +76,15 @@ impl Reports {
             let epoch = self.crown(draft, id, &before, before.clone(), winner);
             if is_in_doubt {
                 let winner = (report.stamp, report.end.max(0));
-                draft.edit_lineage(id, |lineage| lineage.add_election_without(epoch, winner));
+                draft.edit_election_history(id, |election_history| {
+                    election_history.add_election_without(epoch, winner)
+                });
             } else if !unheard.is_empty() {
-                draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0)));
+                draft.edit_election_history(id, |election_history| {
+                    election_history.add_election(epoch, report.end.max(0))
+                });
             }
-            lineages::recall_promise(draft, id, &report, &reports);
+            election_histories::recall_promise(draft, id, &report, &reports);
             self.heard.remove(&id);
             recovered.push(id);
         }
@@ -98,11 +102,11 @@ impl Reports {
         let image = draft.image();
         let is_telling = |report: &LogReport| {
             report.stamp.is_some()
-                && !image.lineage(id).is_some_and(|it| it.has_take_over_after(report.stamp))
+                && !image.election_history(id).is_some_and(|it| it.has_take_over_after(report.stamp))
         };
         let is_old = |member: &&Replica| {
             let report = self.of(image, id, member.broker).filter(is_telling);
-            member.standing == Standing::Suspect
+            member.replica_state == ReplicaState::Suspect
                 && member.missing_disk.is_none()
                 && report.is_some_and(|report| self.is_contradicted(image, id, &report))
         };
@@ -122,7 +126,7 @@ impl Reports {
         self.current(image, id).map(|heard| heard.from.id)
     }
 
-    /// Makes `winner` the leader of `after`, and returns its epoch. The caller records in the lineage what it may lack, so
+    /// Makes `winner` the leader of `after`, and returns its epoch. The caller records in the election history what it may lack, so
     /// that no other replica drops its own records without setting them aside.
     pub fn crown(
         &self,
@@ -133,7 +137,7 @@ impl Reports {
         winner: BrokerId,
     ) -> LeaderEpoch {
         for replica in after.replicas.iter_mut().filter(|replica| replica.broker == winner) {
-            replica.standing = Standing::Trusted;
+            replica.replica_state = ReplicaState::Trusted;
         }
         after.leader = Some(winner);
         let newest = self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max();
@@ -161,7 +165,7 @@ impl Reports {
     ) -> Vec<BrokerId> {
         let replicas =
             partition.replicas.iter().filter(|replica| !self.is_witness(image, id, replica, winner));
-        replicas.map(|replica| replica.broker).chain(image.leftovers(id).map(|(broker, _)| broker)).collect()
+        replicas.map(|replica| replica.broker).chain(image.strays(id).map(|(broker, _)| broker)).collect()
     }
 
     /// Whether one of those may hold acknowledged records that the winner lacks, should the others have gone back.
@@ -170,7 +174,10 @@ impl Reports {
             let report = self.of(image, id, broker).filter(|it| !it.is_blank() && winner.covers(it));
             report.is_some() && partition.replica(broker).is_none_or(|it| it.missing_disk.is_none())
         };
-        !partition.replicas.iter().any(|it| it.standing == Standing::Trusted && is_covered(it.broker))
+        !partition
+            .replicas
+            .iter()
+            .any(|it| it.replica_state == ReplicaState::Trusted && is_covered(it.broker))
             && !self.unheard(image, id, partition, winner).into_iter().all(is_covered)
     }
 
@@ -183,10 +190,15 @@ impl Reports {
     /// Whether the metadata or any copy knows of committed records beyond this log's end. Those that an earlier election
     /// gave up do not count, and a high watermark that is no more than its log's start shows nothing.
     fn is_contradicted(&self, image: &Image, id: PartitionId, winner: &LogReport) -> bool {
-        let pinned = image.lineage(id).and_then(|lineage| lineage.pin).map_or(0, |(_, end)| end);
+        let pinned = image
+            .election_history(id)
+            .and_then(|election_history| election_history.pin)
+            .map_or(0, |(_, end)| end);
         pinned > winner.end.max(winner.committed)
             || self.current(image, id).map(|heard| heard.report).any(|other| {
-                let given_up = image.lineage(id).and_then(|lineage| lineage.given_up_from(other.stamp));
+                let given_up = image
+                    .election_history(id)
+                    .and_then(|election_history| election_history.given_up_from(other.stamp));
                 let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
                 committed > other.start && committed > winner.end.max(winner.committed)
             })
@@ -224,8 +236,8 @@ impl Reports {
             |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
         // It has made way, and could not send the others what they lack. As a leader it would only hide the wait.
         let is_of_no_use = |broker| {
-            draft.image().duty(broker) == Some(Duty::Demoted(Work::Reads))
-                && partition.replica(broker).is_some_and(|it| it.standing == Standing::Trusted)
+            draft.image().broker_state(broker) == Some(BrokerState::Demoted(Work::Reads))
+                && partition.replica(broker).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
                 && !draft.image().is_gone(broker)
         };
         self.furthest(draft, id, partition, |broker| !is_shunned(broker))
@@ -261,7 +273,7 @@ impl Reports {
             return None;
         }
         let is_covered = |member: &Replica| report(member).is_some_and(|its| furthest.covers(&its));
-        let holds_all = |it: &Replica| it.standing == Standing::Trusted && !yields(it);
+        let holds_all = |it: &Replica| it.replica_state == ReplicaState::Trusted && !yields(it);
         let have_all_restarted = !members().filter_map(report).any(|it| it.was_trusted);
         let is_awaited = |it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it);
         let has_trusted = members().any(|member| holds_all(member) && is_covered(member));
@@ -297,7 +309,7 @@ impl Reports {
     ) -> Option<(BrokerId, LogReport)> {
         let is_current = |stamp| {
             image
-                .lineage(id)
+                .election_history(id)
                 .is_none_or(|it| stamp >= it.pin.map(|(epoch, _)| epoch) && it.given_up_from(stamp).is_none())
         };
         let outsiders = partition.replicas.iter().filter(|it| !it.is_in_sync() && !image.is_gone(it.broker));

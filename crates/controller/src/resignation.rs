@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
-use shoal_metadata::{Motion, Partition, Task};
+use shoal_metadata::{Partition, ReassignmentRole, Task};
 
 use crate::draft::Draft;
 use crate::health;
@@ -95,8 +95,10 @@ impl Resignations {
             let Some(leader) = partition.leader.filter(|leader| newly_lost.contains(leader)) else {
                 continue;
             };
-            for replica in
-                partition.replicas.iter().filter(|it| it.is_in_sync() || it.motion == Motion::Arriving)
+            for replica in partition
+                .replicas
+                .iter()
+                .filter(|it| it.is_in_sync() || it.reassignment_role == ReassignmentRole::Arriving)
             {
                 let Some(&at) = self.lost_links.get(&(replica.broker, leader)) else { continue };
                 let spell =

@@ -15,7 +15,7 @@ use shoal_base::mark;
 
 use crate::{BLOCK, Disk, File, is_full};
 
-/// The write-ahead log may need two shared files for its backlog, and one for receipts.
+/// The write-ahead log may need two shared files for its backlog, and one for commit records.
 const SPARES: [&str; 3] = ["reserve.0", "reserve.1", "reserve.2"];
 
 /// Clones are the same reserve, and take turns with its file.

@@ -36,7 +36,7 @@ const OURS: u64 = 1 << 63;
 const _: () = assert!(PARTITIONS <= 256);
 
 /// A partition of the topic that we lead.
-struct Seat {
+struct LedPartition {
     id: PartitionId,
     epoch: LeaderEpoch,
     /// The last term in which we led it before, in this run.
@@ -71,7 +71,7 @@ enum Stage {
 }
 
 pub struct Coordinator {
-    seats: BTreeMap<u32, Seat>,
+    seats: BTreeMap<u32, LedPartition>,
     former_terms: BTreeMap<PartitionId, FormerTerm>,
     tick: Tick,
     /// With the connections whose clients are in doubt.
@@ -204,7 +204,8 @@ impl Coordinator {
             let (epoch, former) = (partition.epoch, self.former_terms.remove(&id));
             let (load_began, (held, early_commits, fenced)) = (self.tick.advance(), Default::default());
             let (stage, shard) = (Stage::Loading { next: 0 }, Shard::new(load_began));
-            let seat = Seat { id, epoch, former, load_began, stage, shard, held, early_commits, fenced };
+            let seat =
+                LedPartition { id, epoch, former, load_began, stage, shard, held, early_commits, fenced };
             if let Some(mut earlier) = self.seats.insert(id.index, seat) {
                 earlier.clear(&mut self.room, &mut self.answers);
             }
@@ -271,7 +272,7 @@ impl Coordinator {
         let next_beat = self.early_beats.front().map(|&(at, _)| at);
         self.deadline = match allowance {
             0 => Some(now.at),
-            _ => earliest(self.seats.values().map(Seat::deadline).chain([next_beat])),
+            _ => earliest(self.seats.values().map(LedPartition::deadline).chain([next_beat])),
         };
     }
 
@@ -280,7 +281,7 @@ impl Coordinator {
     }
 }
 
-impl Seat {
+impl LedPartition {
     /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
     fn put<Name: AsRef<str> + Into<String>>(
         &mut self,

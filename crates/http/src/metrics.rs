@@ -5,7 +5,7 @@ use std::fmt::{Display, Write};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use shoal_status::{BrokerState, Modes, Sample, Shedding, Status, Throttling, Waits};
+use shoal_status::{Modes, Sample, Shedding, ShownState, Status, Throttling, Waits};
 
 use crate::machine;
 use crate::sampler::Snapshot;
@@ -47,7 +47,7 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<
 #[rustfmt::skip]
 fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.family("shoal_cluster_brokers", "gauge", "Brokers, by state.");
-    for state in BrokerState::ALL {
+    for state in ShownState::ALL {
         let count = status.brokers.iter().filter(|broker| broker.state == state).count();
         page.value(format!("shoal_cluster_brokers{{state=\"{}\"}}", state.name()), count);
     }
@@ -55,7 +55,7 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_lag_seconds", "How long its peers waited for this broker, while it is on record as lagging.", lag_ms as f64 / 1000.0);
     if let Some(me) = status.own_broker() {
         page.family("shoal_state", "gauge", "1 for the state that this broker is in.");
-        for state in BrokerState::ALL {
+        for state in ShownState::ALL {
             page.value(format!("shoal_state{{state=\"{}\"}}", state.name()), u8::from(me.state == state));
         }
         page.gauge("shoal_lapses", "How often this broker has been fenced or demoted lately.", me.lapses);

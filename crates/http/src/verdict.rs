@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use shoal_base::{BrokerId, Work};
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 use shoal_status::Sample;
 
 /// How old a sample may be. Each of the proxy's clients waits this much longer.
@@ -24,8 +24,8 @@ pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) 
     if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
         return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
     }
-    match sample.image.broker(subject).map(|broker| broker.health.duty) {
-        Some(Duty::Fenced) => (StatusCode::GONE, "fenced"),
+    match sample.image.broker(subject).map(|broker| broker.health.broker_state) {
+        Some(BrokerState::Fenced) => (StatusCode::GONE, "fenced"),
         Some(_) => (StatusCode::OK, "not fenced"),
         None => (StatusCode::NOT_FOUND, "the cluster has no such broker"),
     }

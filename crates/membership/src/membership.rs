@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, earliest, encode};
-use shoal_metadata::{Duty, Image};
+use shoal_metadata::{BrokerState, Image};
 
 use crate::clocks::{Clocks, Comparison};
 use crate::fallback::Fallback;
@@ -109,7 +109,9 @@ impl Membership {
         let image = &self.image;
         let heralds: Vec<_> = self.voters.iter().filter(|&&id| image.is_live(id)).collect();
         let Some(place) = heralds.iter().position(|&&id| id == self.me.id) else { return };
-        let fenced = image.brokers().filter(|it| it.health.duty == Duty::Fenced && before.is_live(it.id()));
+        let fenced = image
+            .brokers()
+            .filter(|it| it.health.broker_state == BrokerState::Fenced && before.is_live(it.id()));
         let fenced: Vec<_> = fenced.map(|broker| broker.id()).collect();
         let audience = image.brokers().filter(|it| it.is_live() && !self.voters.contains(&it.id()));
         for broker in audience.skip(place).step_by(heralds.len()) {
@@ -221,8 +223,8 @@ impl Membership {
     pub fn set_stall(&mut self, stall: Option<Stall>) {
         self.stall = stall;
         if let Some(witness) = &mut self.witness {
-            witness.is_stalled =
-                stall.is_some() && !matches!(self.image.duty(self.me.id), Some(Duty::Demoted(_)));
+            witness.is_stalled = stall.is_some()
+                && !matches!(self.image.broker_state(self.me.id), Some(BrokerState::Demoted(_)));
         }
     }
 
@@ -258,9 +260,9 @@ impl Membership {
     /// disk's job counts even while another stall is its worst, so that the election does not follow the long wait.
     pub fn is_unfit_to_control(&self, metadata_job: Duration) -> bool {
         let hinders = |stall: Stall| stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD;
-        match self.image.duty(self.me.id) {
-            Some(Duty::Slow(_)) => true,
-            Some(Duty::Demoted(_)) => self.stall.is_some(),
+        match self.image.broker_state(self.me.id) {
+            Some(BrokerState::Slow(_)) => true,
+            Some(BrokerState::Demoted(_)) => self.stall.is_some(),
             _ => self.stall.is_some_and(hinders) || metadata_job > TOO_STALLED_TO_LEAD,
         }
     }

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::{Incarnation, Moment, Sender, Stall, Work};
-use shoal_metadata::{Broker, Duty};
+use shoal_metadata::{Broker, BrokerState};
 
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
@@ -24,7 +24,7 @@ const VETO_LASTS: Duration = ms(2000);
 pub struct Watch {
     pub broker: Sender,
     pub ordinal: Ordinal,
-    pub duty: Duty,
+    pub broker_state: BrokerState,
     pub is_voter: bool,
     /// The highest count that its pongs have given.
     pub pongs: u64,
@@ -96,7 +96,7 @@ impl Watch {
         Self {
             broker: broker.registration.sender(),
             ordinal: broker.ordinal,
-            duty: broker.health.duty,
+            broker_state: broker.health.broker_state,
             is_voter: false,
             pongs: 0,
             search: None,
@@ -113,11 +113,13 @@ impl Watch {
     }
 
     pub fn is_live(&self) -> bool {
-        self.duty.is_live()
+        self.broker_state.is_live()
     }
 
-    pub fn set_duty(&mut self, duty: Duty) {
-        if std::mem::replace(&mut self.duty, duty) == Duty::Fenced && duty != Duty::Fenced {
+    pub fn set_broker_state(&mut self, broker_state: BrokerState) {
+        if std::mem::replace(&mut self.broker_state, broker_state) == BrokerState::Fenced
+            && broker_state != BrokerState::Fenced
+        {
             self.doubt = None;
         }
     }
@@ -159,7 +161,8 @@ impl Watch {
         let before = self.answer;
         let is_replaced = from != self.broker.incarnation;
         // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
-        let is_ill = stall.is_some_and(|stall| self.duty != Duty::Fenced || stall.work == Work::DataThread);
+        let is_ill = stall
+            .is_some_and(|stall| self.broker_state != BrokerState::Fenced || stall.work == Work::DataThread);
         let stayed_well = !lapsed && !is_replaced && !is_ill;
         self.answer = Some(Answer {
             at: now,
@@ -254,7 +257,7 @@ impl Watch {
     }
 
     fn needs_follow_up(&self, now: Moment) -> bool {
-        matches!(self.duty, Duty::Fenced | Duty::Demoted(_))
+        matches!(self.broker_state, BrokerState::Fenced | BrokerState::Demoted(_))
             || self.rumour_began(now).is_some()
             || self.is_live() && self.replaced_for(now).is_some()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::Moment;
-use shoal_metadata::{Duty, Settings};
+use shoal_metadata::{BrokerState, Settings};
 use world::graded::{Graded, id};
 use world::{Layout, Weather, World, ms};
 
@@ -381,7 +381,7 @@ fn a_flapping_broker_is_vouched_for_ever_later() {
             assert!(world.now - healed < ms(60_000));
         }
         probations.push(world.now - healed);
-        world.detector.set_duty(id(8), Duty::Serving);
+        world.detector.set_broker_state(id(8), BrokerState::Serving);
         world.verdicts.clear();
         expect_calm(&mut world, ms(2000));
     }

@@ -126,6 +126,6 @@ impl Broker {
     }
 
     pub fn is_live(&self) -> bool {
-        self.health.duty.is_live()
+        self.health.broker_state.is_live()
     }
 }

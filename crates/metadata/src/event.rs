@@ -25,7 +25,7 @@ pub enum EventKind {
     Trouble,
     /// A broker has become the controller.
     Election,
-    /// Trouble that may be mended in a moment, and yet says that a disk is failing.
+    /// Trouble that may be repaired in a moment, and yet says that a disk is failing.
     Damage,
     /// Clients wait for a topic that does not exist. They choose the names, so these must push out no other events.
     MissingTopic,

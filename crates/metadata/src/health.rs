@@ -16,7 +16,7 @@ const HOLD_DOWN: HoldDown = HoldDown::of_millis(2_500, 4 * 3_600_000);
 const FORGIVEN_AFTER: Duration = Duration::from_mins(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Duty {
+pub enum BrokerState {
     #[default]
     Serving,
     /// Its disk is full. It serves what nobody else can, but is given nothing.
@@ -34,7 +34,7 @@ pub enum Duty {
     Slow(Lag),
 }
 
-impl Duty {
+impl BrokerState {
     pub fn is_live(self) -> bool {
         !matches!(self, Self::Fenced | Self::Stopped)
     }
@@ -65,7 +65,7 @@ impl Duty {
     pub fn can_store_writes(self) -> bool {
         match self {
             Self::Demoted(work) => !work.holds_up_writes(),
-            duty => duty.is_live(),
+            broker_state => broker_state.is_live(),
         }
     }
 
@@ -74,7 +74,7 @@ impl Duty {
         match self {
             Self::Full => !Self::Demoted(work).can_become_full(),
             Self::Demoted(_) => self.can_store_writes() && work.holds_up_writes(),
-            duty => duty.is_live(),
+            broker_state => broker_state.is_live(),
         }
     }
 
@@ -91,7 +91,7 @@ impl Duty {
 /// It outlasts any controller, and starts afresh when the broker restarts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BrokerHealth {
-    pub duty: Duty,
+    pub broker_state: BrokerState,
     /// In words, why it is out of service or held down. It is empty while all is well.
     pub cause: String,
     /// The [age of the cluster](crate::AgeClock) at the last change. All waits count from here.
@@ -105,14 +105,17 @@ pub struct BrokerHealth {
 }
 
 impl BrokerHealth {
-    /// The record that follows this one if the broker's duty changes at that `age` of the cluster.
-    pub fn changed_to(&self, duty: Duty, age: Duration) -> Self {
-        let mut next = Self { duty, since: age, ..self.clone() };
-        let is_fit = self.duty == Duty::Serving && self.hold_down.is_zero();
+    /// The record that follows this one if the broker's state changes at that `age` of the cluster.
+    pub fn changed_to(&self, broker_state: BrokerState, age: Duration) -> Self {
+        let mut next = Self { broker_state, since: age, ..self.clone() };
+        let is_fit = self.broker_state == BrokerState::Serving && self.hold_down.is_zero();
         if is_fit && age >= self.since + FORGIVEN_AFTER {
             next.lapses = 0;
         }
-        next.count_lapses(u32::from(duty.is_lapse() && !self.duty.is_lapse()), duty.is_demoted());
+        next.count_lapses(
+            u32::from(broker_state.is_lapse() && !self.broker_state.is_lapse()),
+            broker_state.is_demoted(),
+        );
         next
     }
 
@@ -128,20 +131,20 @@ impl BrokerHealth {
     /// For how long the detectors must find the broker well before it serves again. These waits stay short, because
     /// it holds a third copy, and may be a partition's only one by then. The hold-down is the long one.
     pub fn probation(&self) -> Duration {
-        let wait = match self.duty {
-            Duty::Fenced => HoldDown::of_millis(500, 8_000),
-            Duty::Demoted(_) => HoldDown::of_millis(2_000, 8_000),
-            Duty::Lagging(_) | Duty::Slow(_) => HoldDown::of_millis(2_000, 16_000),
-            Duty::Serving | Duty::Full | Duty::Stopped => return Duration::ZERO,
+        let wait = match self.broker_state {
+            BrokerState::Fenced => HoldDown::of_millis(500, 8_000),
+            BrokerState::Demoted(_) => HoldDown::of_millis(2_000, 8_000),
+            BrokerState::Lagging(_) | BrokerState::Slow(_) => HoldDown::of_millis(2_000, 16_000),
+            BrokerState::Serving | BrokerState::Full | BrokerState::Stopped => return Duration::ZERO,
         };
         wait.after(self.lapses.saturating_sub(1))
     }
 }
 
 /// A record without a past.
-impl From<Duty> for Box<BrokerHealth> {
-    fn from(duty: Duty) -> Self {
-        Self::new(BrokerHealth { duty, ..BrokerHealth::default() })
+impl From<BrokerState> for Box<BrokerHealth> {
+    fn from(broker_state: BrokerState) -> Self {
+        Self::new(BrokerHealth { broker_state, ..BrokerHealth::default() })
     }
 }
 
@@ -187,15 +190,15 @@ impl Fitness {
 
 impl Broker {
     pub fn fitness(&self) -> Fitness {
-        match self.health.duty {
-            Duty::Fenced | Duty::Stopped => Fitness::Down,
-            Duty::Demoted(_) => Fitness::Stalled,
-            Duty::Full => Fitness::Full,
-            Duty::Slow(_) => Fitness::Slow,
-            Duty::Lagging(_) => Fitness::Lagging,
-            Duty::Serving if self.draining => Fitness::Draining,
-            Duty::Serving if !self.health.hold_down.is_zero() => Fitness::HeldDown,
-            Duty::Serving => Fitness::Fit,
+        match self.health.broker_state {
+            BrokerState::Fenced | BrokerState::Stopped => Fitness::Down,
+            BrokerState::Demoted(_) => Fitness::Stalled,
+            BrokerState::Full => Fitness::Full,
+            BrokerState::Slow(_) => Fitness::Slow,
+            BrokerState::Lagging(_) => Fitness::Lagging,
+            BrokerState::Serving if self.draining => Fitness::Draining,
+            BrokerState::Serving if !self.health.hold_down.is_zero() => Fitness::HeldDown,
+            BrokerState::Serving => Fitness::Fit,
         }
     }
 
@@ -206,8 +209,8 @@ impl Broker {
 
 impl Image {
     /// `None` for a broker that is not on record.
-    pub fn duty(&self, id: BrokerId) -> Option<Duty> {
-        self.broker(id).map(|broker| broker.health.duty)
+    pub fn broker_state(&self, id: BrokerId) -> Option<BrokerState> {
+        self.broker(id).map(|broker| broker.health.broker_state)
     }
 
     /// How many brokers may be sidelined before no further one is for being slower than its peers: two and a
@@ -245,7 +248,8 @@ mod tests {
     #[test]
     fn a_fenced_brokers_probation_stays_short_however_often_it_lapses() {
         for lapses in [1, 7, 100, u32::MAX] {
-            let health = BrokerHealth { duty: Duty::Fenced, lapses, ..BrokerHealth::default() };
+            let health =
+                BrokerHealth { broker_state: BrokerState::Fenced, lapses, ..BrokerHealth::default() };
             assert!(health.probation() <= Duration::from_secs(8), "{health:?}");
         }
     }

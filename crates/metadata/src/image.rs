@@ -17,8 +17,9 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, Fences, FirstEpochs,
-    FloatingIp, Lineage, LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, ElectionHistory, Event, Fences,
+    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings,
+    Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -131,10 +132,10 @@ impl Image {
     /// Whether every in-sync replica is on another disk than it was, or on one that has gone back.
     pub fn has_only_forgetful_disks(&self, partition: &Partition) -> bool {
         let has_gone_back = |id| self.disk_of(id).is_some_and(LogDisk::has_gone_back);
-        partition.replicas.iter().all(|replica| match replica.standing {
-            Standing::Trusted => false,
-            Standing::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
-            Standing::Behind => true,
+        partition.replicas.iter().all(|replica| match replica.replica_state {
+            ReplicaState::Trusted => false,
+            ReplicaState::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
+            ReplicaState::Behind => true,
         })
     }
 
@@ -188,14 +189,17 @@ impl Image {
         &self.deleted_names
     }
 
-    pub fn lineage(&self, id: PartitionId) -> Option<&Lineage> {
-        self.topic(id.topic)?.lineages.get(&id.index)
+    pub fn election_history(&self, id: PartitionId) -> Option<&ElectionHistory> {
+        self.topic(id.topic)?.election_histories.get(&id.index)
     }
 
     /// The brokers that have no replica of the partition, but may still hold the log of one, each with the first epoch without it.
-    pub fn leftovers(&self, id: PartitionId) -> impl Iterator<Item = (BrokerId, LeaderEpoch)> {
+    pub fn strays(&self, id: PartitionId) -> impl Iterator<Item = (BrokerId, LeaderEpoch)> {
         let has_no_replica = move |broker| self.partition(id).is_some_and(|it| it.replica(broker).is_none());
-        self.lineage(id).into_iter().flat_map(Lineage::leftovers).filter(move |it| has_no_replica(it.0))
+        self.election_history(id)
+            .into_iter()
+            .flat_map(ElectionHistory::strays)
+            .filter(move |it| has_no_replica(it.0))
     }
 
     pub fn losses(&self) -> &Losses {
@@ -258,10 +262,10 @@ impl Image {
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
-            let mut lineage = self.lineage(id).cloned().unwrap_or_default();
-            lineage.add_take_over(epoch);
+            let mut election_history = self.election_history(id).cloned().unwrap_or_default();
+            election_history.add_take_over(epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
-            [changed, Record::LineageChanged(id, Box::new(lineage))]
+            [changed, Record::ElectionHistoryChanged(id, Box::new(election_history))]
         };
         let of_new = self.first_epochs.passing(self.first_epochs.unused.leap(LEAP, unix_ms));
         let records = Vec::from_iter(self.partitions().flat_map(leap).chain(of_new));
@@ -297,7 +301,7 @@ impl Image {
             }
             Record::HealthChanged(id, health) => {
                 self.age = self.age.max(health.since);
-                if !health.duty.is_absent() {
+                if !health.broker_state.is_absent() {
                     self.gone.remove(&id);
                 }
                 self.edit_broker(id, |broker| broker.health = *health);
@@ -349,7 +353,7 @@ impl Image {
             Record::TopicCreated { id, uuid, name } => {
                 self.topics_by_name.insert(name.clone(), id);
                 self.topics_by_uuid.insert(uuid, id);
-                let (config, partitions, floors, pinned, lineages) = Default::default();
+                let (config, partitions, floors, pinned, election_histories) = Default::default();
                 let topic = Topic {
                     began_narrow: false,
                     id,
@@ -359,7 +363,7 @@ impl Image {
                     partitions,
                     floors,
                     pinned,
-                    lineages,
+                    election_histories,
                 };
                 self.topics.insert(id, Arc::new(topic));
                 self.next_topic = TopicId(id.0.saturating_add(1));
@@ -430,11 +434,13 @@ impl Image {
             }
             Record::QuotasChanged(entity, rates) => self.quotas.set(*entity, rates),
             Record::Noted(event) => self.events.add(event),
-            Record::LineageChanged(id, lineage) => {
-                if self.skips(id) != lineage.skips() {
+            Record::ElectionHistoryChanged(id, election_history) => {
+                if self.skips(id) != election_history.skips() {
                     delta.note_change(id, true);
                 }
-                self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
+                self.edit_topic(id.topic, |topic| {
+                    _ = topic.election_histories.insert(id.index, *election_history)
+                });
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),

@@ -65,7 +65,7 @@ impl SetAside {
     }
 }
 
-/// What one broker has found damaged, and has yet to mend.
+/// What one broker has found damaged, and has yet to repair.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unreadable {
     pub copies: u32,

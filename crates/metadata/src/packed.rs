@@ -7,8 +7,8 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 
 /// The place of `PartitionChanged` among the records.
 const PARTITION_CHANGED: u32 = 8;
-const STANDINGS: u32 = 3;
-const MOTIONS: u32 = 3;
+const REPLICA_STATES: u32 = 3;
+const REASSIGNMENT_ROLES: u32 = 3;
 
 /// One partition's encoding, and the one thing that a broker must know of every partition.
 #[derive(Clone, Copy, Default)]
@@ -26,9 +26,12 @@ impl<'a> Packed<'a> {
         for _replica in 0..number(&mut rest).filter(|&replicas| replicas > 0)? {
             let zigzag = number(&mut rest)?;
             is_held |= holder == Some(BrokerId((zigzag >> 1) as i32 ^ -((zigzag & 1) as i32)));
-            let (standing, motion, missing_disk) =
+            let (replica_state, reassignment_role, missing_disk) =
                 (number(&mut rest)?, number(&mut rest)?, optional(&mut rest)?);
-            if standing >= STANDINGS || motion >= MOTIONS || missing_disk == Some(0) {
+            if replica_state >= REPLICA_STATES
+                || reassignment_role >= REASSIGNMENT_ROLES
+                || missing_disk == Some(0)
+            {
                 return None;
             }
         }

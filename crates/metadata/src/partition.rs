@@ -5,7 +5,7 @@ use shoal_base::{BrokerId, DiskId, LeaderEpoch};
 use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum ReplicaState {
     /// In sync: it holds every acknowledged write.
     Trusted,
     /// In sync on record, but it has restarted or found damage since a leader vouched for it.
@@ -16,7 +16,7 @@ pub enum Standing {
 
 /// A replica's part in a reassignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Motion {
+pub enum ReassignmentRole {
     Staying,
     Arriving,
     Leaving,
@@ -25,19 +25,19 @@ pub enum Motion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub broker: BrokerId,
-    pub standing: Standing,
-    pub motion: Motion,
+    pub replica_state: ReplicaState,
+    pub reassignment_role: ReassignmentRole,
     /// The disk with the copy that was vouched for, while its broker runs on another. Only a suspect has one.
     pub missing_disk: Option<DiskId>,
 }
 
 impl Replica {
-    pub fn new(broker: BrokerId, standing: Standing, motion: Motion) -> Self {
-        Self { broker, standing, motion, missing_disk: None }
+    pub fn new(broker: BrokerId, replica_state: ReplicaState, reassignment_role: ReassignmentRole) -> Self {
+        Self { broker, replica_state, reassignment_role, missing_disk: None }
     }
 
     pub fn is_in_sync(&self) -> bool {
-        self.standing != Standing::Behind
+        self.replica_state != ReplicaState::Behind
     }
 }
 
@@ -60,7 +60,7 @@ pub struct Partition {
 impl Partition {
     /// Every replica of an empty partition holds all of it.
     pub fn new(brokers: impl IntoIterator<Item = BrokerId>) -> Self {
-        let replica = |broker| Replica::new(broker, Standing::Trusted, Motion::Staying);
+        let replica = |broker| Replica::new(broker, ReplicaState::Trusted, ReassignmentRole::Staying);
         let replicas: SmallVec<_> = brokers.into_iter().map(replica).collect();
         let leader = replicas.first().map(|first: &Replica| first.broker);
         Self { replicas, leader, epoch: LeaderEpoch(0), version: 0, load_leader: None }
@@ -86,7 +86,7 @@ impl Partition {
     /// Those that may hold an acknowledged write. One that is out of sync may have been dropped only a moment before the
     /// others went down.
     pub fn holders(&self) -> impl Iterator<Item = BrokerId> + '_ {
-        let holds = |it: &&Replica| it.is_in_sync() || it.motion != Motion::Arriving;
+        let holds = |it: &&Replica| it.is_in_sync() || it.reassignment_role != ReassignmentRole::Arriving;
         self.replicas.iter().filter(holds).map(|replica| replica.broker)
     }
 
@@ -102,26 +102,37 @@ impl Partition {
 
     /// Whether a reassignment is under way.
     pub fn is_moving(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.motion != Motion::Staying)
+        self.replicas.iter().any(|replica| replica.reassignment_role != ReassignmentRole::Staying)
     }
 
     /// Whether a move only takes copies away. Nothing then reads those that stay, so it waits until one has been verified.
     pub fn is_narrowing(&self) -> bool {
-        self.is_moving() && self.replicas.iter().all(|replica| replica.motion != Motion::Arriving)
+        self.is_moving()
+            && self.replicas.iter().all(|replica| replica.reassignment_role != ReassignmentRole::Arriving)
     }
 
     /// Whether such a move can end on this broker's word.
     pub fn awaits_word_of(&self, broker: BrokerId) -> bool {
-        self.is_narrowing() && self.replica(broker).is_some_and(|replica| replica.motion == Motion::Staying)
+        self.is_narrowing()
+            && self
+                .replica(broker)
+                .is_some_and(|replica| replica.reassignment_role == ReassignmentRole::Staying)
     }
 
     /// Where the copies will be once any reassignment is over.
     pub fn destination(&self) -> impl Iterator<Item = BrokerId> + '_ {
-        self.replicas.iter().filter(|replica| replica.motion != Motion::Leaving).map(|replica| replica.broker)
+        self.replicas
+            .iter()
+            .filter(|replica| replica.reassignment_role != ReassignmentRole::Leaving)
+            .map(|replica| replica.broker)
     }
 
     /// The fewest replicas that must hold a write: two, unless the partition has a single copy.
-    pub fn least_in_sync(&self) -> usize {
-        self.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count().clamp(1, 2)
+    pub fn lowest_min_isr(&self) -> usize {
+        self.replicas
+            .iter()
+            .filter(|replica| replica.reassignment_role != ReassignmentRole::Arriving)
+            .count()
+            .clamp(1, 2)
     }
 }

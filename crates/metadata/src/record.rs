@@ -11,9 +11,9 @@ use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, Version, V
 use uuid::Uuid;
 
 use crate::{
-    Acl, Author, BrokerHealth, Budget, ClockState, Event, Fences, FloatingIp, Floor, Lineage, NameHold,
-    Partition, QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId, TopicConfig,
-    Unreadable,
+    Acl, Author, BrokerHealth, Budget, ClockState, ElectionHistory, Event, Fences, FloatingIp, Floor,
+    NameHold, Partition, QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, SubjectId,
+    TopicConfig, Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub enum Record {
     },
     AclAdded(Box<Acl>),
     AclRemoved(Box<Acl>),
-    LineageChanged(PartitionId, Box<Lineage>),
+    ElectionHistoryChanged(PartitionId, Box<ElectionHistory>),
     SetAsideChanged(BrokerId, Box<SetAside>),
     /// Acknowledged records are gone, or may be. This is also an event.
     LossRaised(Event),

@@ -2,7 +2,7 @@
 //!
 //! A broker's own requests get no reply: it repeats them until its image shows the outcome, so a lost
 //! message or a new controller needs no special case. Only [`Admin`] requests, which a client waits for,
-//! are answered, and the two requests for an echo, which change nothing.
+//! are answered, and the two requests for a read index, which change nothing.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -18,10 +18,10 @@ use smallvec::SmallVec;
 
 use crate::{
     Acl, AclFilter, Claim, ClockState, DeletionReport, Fenced, Floor, Image, QuotaEntity, QuotaKey, Refusals,
-    Registration, SetAside, Skip, Standing, Unreadable,
+    Registration, ReplicaState, SetAside, Skip, Unreadable,
 };
 
-/// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
+/// All but `Register`, `Claim`, the read indexes and `ReleaseIps` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `replaces` keeps a delayed request of a dead process from unseating its successor.
@@ -45,7 +45,7 @@ pub enum Request {
     /// The sender's synced copy of these can no longer be read whole.
     ReportDamage(Vec<PartitionId>),
     /// Send this number back, with an index that has every decision from before the sender chose it.
-    Echo(u64),
+    ReadIndex(u64),
     ReportSetAside(SetAside),
     /// The sender's wall clock is no longer what the image says of it.
     ReportClock(ClockState),
@@ -66,8 +66,8 @@ pub enum Request {
         as_of: Duration,
     },
     ReportDeletions(DeletionReport),
-    /// Like `Echo`, but a client waits for it.
-    UrgentEcho(u64),
+    /// Like `ReadIndex`, but a client waits for it.
+    UrgentReadIndex(u64),
     ReportHealth(Box<HealthReport>),
     /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
@@ -82,7 +82,7 @@ pub enum Request {
     /// The sender's clients keep asking for a topic of this name, and there is none.
     ReportMissingTopic(String),
     /// These copies were damaged and are whole again, and it never came to a [`Self::ReportDamage`].
-    ReportMended(Vec<PartitionId>),
+    ReportRepaired(Vec<PartitionId>),
     /// The sender could not serve these from their starts until it has compacted them.
     ReportOwedCompactions(Vec<PartitionId>),
 }
@@ -153,7 +153,8 @@ impl InSyncProposal {
         let (Some(topic), Some(partition)) = (image.topic(id.topic), image.partition(id)) else {
             return true;
         };
-        let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+        let trusted =
+            partition.replicas.iter().filter(|replica| replica.replica_state == ReplicaState::Trusted);
         self.purpose == Purpose::Vouch
             && partition.in_sync().all(|member| self.names(member))
             && trusted.count() >= topic.config.min_in_sync_of(partition)

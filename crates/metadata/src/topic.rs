@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Lineage, Partition, Partitions, TopicConfig};
+use crate::{ElectionHistory, Partition, Partitions, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -23,7 +23,7 @@ pub struct Topic {
     pub pinned: OrdSet<u32>,
     /// By partition index, for those that have ever been recovered or moved.
     #[serde(deserialize_with = "crate::careful::map")]
-    pub lineages: OrdMap<u32, Lineage>,
+    pub election_histories: OrdMap<u32, ElectionHistory>,
     /// Nobody chose its count of copies, and the cluster was too small for the default.
     #[serde(skip)]
     pub(crate) began_narrow: bool,
@@ -44,13 +44,14 @@ pub struct Floor {
 
 impl Floor {
     /// How far it deletes in a log that has this epoch, and none after it up to the floor's own.
-    pub fn reach(self, epoch: LeaderEpoch, lineage: Option<&Lineage>) -> Offset {
-        let parted_from = lineage.and_then(|lineage| lineage.parted_from(epoch, self.epoch));
+    pub fn reach(self, epoch: LeaderEpoch, election_history: Option<&ElectionHistory>) -> Offset {
+        let parted_from =
+            election_history.and_then(|election_history| election_history.parted_from(epoch, self.epoch));
         parted_from.map_or(self.offset, |parted| parted.min(self.offset))
     }
 
-    pub fn covers(self, other: Self, lineage: Option<&Lineage>) -> bool {
-        self.epoch >= other.epoch && self.reach(other.epoch, lineage) >= other.offset
+    pub fn covers(self, other: Self, election_history: Option<&ElectionHistory>) -> bool {
+        self.epoch >= other.epoch && self.reach(other.epoch, election_history) >= other.offset
     }
 }
 
@@ -79,7 +80,7 @@ impl Topic {
 
     pub(crate) fn raise_floor(&mut self, index: u32, floor: Floor) {
         let floors = self.floors.entry(index).or_default();
-        floors.retain(|&earlier| !floor.covers(earlier, self.lineages.get(&index)));
+        floors.retain(|&earlier| !floor.covers(earlier, self.election_histories.get(&index)));
         floors.push(floor);
     }
 

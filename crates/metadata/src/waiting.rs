@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, PartitionId};
 
-use crate::{Duty, Image, Partition, Replica};
+use crate::{BrokerState, Image, Partition, Replica};
 
 impl Image {
     /// The brokers that may hold a log of the partition, and are not in sync. They cannot win an election, but are heard.
     pub fn outsiders(&self, id: PartitionId) -> impl Iterator<Item = BrokerId> {
         let replicas = self.partition(id).into_iter().flat_map(|partition| &partition.replicas);
         let behind = replicas.filter(|replica| !replica.is_in_sync()).map(|replica| replica.broker);
-        behind.chain(self.leftovers(id).map(|(broker, _)| broker))
+        behind.chain(self.strays(id).map(|(broker, _)| broker))
     }
 
     /// Whether nothing shows that the replica's disk has lost anything.
@@ -21,7 +21,7 @@ impl Image {
 
     /// The absent holders of a partition that has no leader, and could elect one if they were gone.
     pub fn awaited_by(&self, partition: &Partition) -> Vec<BrokerId> {
-        let is_absent = |broker| self.duty(broker).is_some_and(Duty::is_absent);
+        let is_absent = |broker| self.broker_state(broker).is_some_and(BrokerState::is_absent);
         let could_lead = |it: &Replica| it.is_in_sync() && !is_absent(it.broker) && self.has_sound_disk(it);
         let could_elect = || match partition.in_sync().any(is_absent) {
             true => partition.replicas.iter().any(could_lead),

@@ -11,9 +11,9 @@ use shoal_base::{
     BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, Version, Versions, crc32c, decode, encode,
 };
 use shoal_metadata::{
-    Acl, Author, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp,
-    Floor, Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
-    ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
+    Acl, Author, BrokerHealth, BrokerState, Budget, ClockState, Delta, ElectionHistory, Endpoint, EntityName,
+    Event, FloatingIp, Floor, Image, NameHold, Operation, Partition, QuotaEntity, Record, Refusals,
+    Registration, ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -45,14 +45,17 @@ fn one_of_each_kind() -> Vec<Record> {
         rule: Rule { host: "*".into(), operation: Operation::Read, allow: true },
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
-    let mut lineage = Lineage::default();
-    lineage.add_election(LeaderEpoch(15), 16);
-    lineage.add_removal(broker, LeaderEpoch(17));
-    lineage.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
+    let mut election_history = ElectionHistory::default();
+    election_history.add_election(LeaderEpoch(15), 16);
+    election_history.add_removal(broker, LeaderEpoch(17));
+    election_history.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =
         SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
     let health = BrokerHealth {
-        duty: Duty::Slow(Lag { took: Duration::from_millis(20), others_took: Duration::from_millis(2) }),
+        broker_state: BrokerState::Slow(Lag {
+            took: Duration::from_millis(20),
+            others_took: Duration::from_millis(2),
+        }),
         cause: "cause".into(),
         since: Duration::from_secs(22),
         since_unix_ms: 23,
@@ -81,7 +84,7 @@ fn one_of_each_kind() -> Vec<Record> {
         },
         Record::AclAdded(acl("trips").into()),
         Record::AclRemoved(acl("fares").into()),
-        Record::LineageChanged(id, lineage.into()),
+        Record::ElectionHistoryChanged(id, election_history.into()),
         Record::SetAsideChanged(broker, set_aside.into()),
         Record::LossRaised(Event::of_trouble(19, "loss".into())),
         Record::LossesAcknowledged(0),

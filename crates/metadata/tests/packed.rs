@@ -5,7 +5,7 @@ use std::num::NonZero;
 use proptest::prelude::*;
 use proptest::{collection, option, sample};
 use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, decode, encode};
-use shoal_metadata::{Delta, Image, Motion, Partition, Record, Replica, Standing};
+use shoal_metadata::{Delta, Image, Partition, ReassignmentRole, Record, Replica, ReplicaState};
 use uuid::Uuid;
 
 const HOLDER: BrokerId = BrokerId(1);
@@ -20,15 +20,17 @@ fn broker() -> impl Strategy<Value = BrokerId> {
 }
 
 fn partition() -> impl Strategy<Value = Partition> {
-    let standing = sample::select(&[Standing::Trusted, Standing::Suspect, Standing::Behind]);
-    let motion = sample::select(&[Motion::Staying, Motion::Arriving, Motion::Leaving]);
-    let replica =
-        (broker(), standing, motion, number()).prop_map(|(broker, standing, motion, disk)| Replica {
+    let replica_state = sample::select(&[ReplicaState::Trusted, ReplicaState::Suspect, ReplicaState::Behind]);
+    let reassignment_role =
+        sample::select(&[ReassignmentRole::Staying, ReassignmentRole::Arriving, ReassignmentRole::Leaving]);
+    let replica = (broker(), replica_state, reassignment_role, number()).prop_map(
+        |(broker, replica_state, reassignment_role, disk)| Replica {
             broker,
-            standing,
-            motion,
+            replica_state,
+            reassignment_role,
             missing_disk: NonZero::new(disk).filter(|_| disk % 2 == 1).map(DiskId),
-        });
+        },
+    );
     (collection::vec(replica, 1..5), option::of(broker()), number(), number(), option::of(broker())).prop_map(
         |(replicas, leader, epoch, version, load_leader)| Partition {
             replicas: replicas.into(),

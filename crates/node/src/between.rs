@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Date, PeerHealth, Sender};
 use shoal_metadata::{
-    Absence, Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
+    Absence, Admin, Delta, FencingToken, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport,
 };
 use shoal_replication::Inquiry;
 use shoal_status::Load;
@@ -16,16 +16,16 @@ pub enum ToData {
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
-    /// Answers [`Request::Echo`] and [`Request::UrgentEcho`].
-    Echo {
+    /// Answers [`Request::ReadIndex`] and [`Request::UrgentReadIndex`].
+    ReadIndex {
         number: u64,
         index: u64,
         issued: Issued,
     },
-    /// Comes before the first image, and at least with every checkup.
+    /// Comes before the first image, and at least with every health check.
     Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
-    Checkup(Troubles),
+    HealthCheck(Troubles),
     /// From another broker's data plane.
     Inquiry(Sender, Inquiry),
 }
@@ -37,7 +37,7 @@ pub enum FromData {
         heir_of: Vec<shoal_base::Incarnation>,
     },
     Ask(Request),
-    Admin(u64, Admin, Option<Warrant>),
+    Admin(u64, Admin, Option<FencingToken>),
     /// An operator says that the voters may elect a controller despite these.
     Excuse(Vec<Absence>),
     Suspect(BrokerId),
@@ -47,7 +47,7 @@ pub enum FromData {
     NewClients(Vec<SocketAddr>),
     Usage(UsageReport),
     PeerHealth(PeerHealth),
-    Checkup(Health, Box<Load>),
+    HealthCheck(Health, Box<Load>),
     /// A follower has shown that this machine was put back to a snapshot with its memory.
     Reverted,
     /// For another broker's data plane.

@@ -94,7 +94,7 @@ pub struct DataPlane {
 }
 
 impl DataPlane {
-    /// Blocks while it reads the journal.
+    /// Blocks while it reads the WAL.
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let mut store = Store::recover_with(disk, limits)?;
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
@@ -152,19 +152,19 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
-            DataInput::Control(ToData::Echo { number, index, issued }) => {
-                replicas.handle_echo(now, number, index, issued)
+            DataInput::Control(ToData::ReadIndex { number, index, issued }) => {
+                replicas.handle_read_index(now, number, index, issued)
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
-            DataInput::Control(ToData::Checkup(troubles)) => {
+            DataInput::Control(ToData::HealthCheck(troubles)) => {
                 let lost = replicas.check_links(now);
                 if !lost.is_empty() {
                     let peers = PeerHealth { lost, ..PeerHealth::default() };
                     self.outputs.push(DataOutput::Control(FromData::PeerHealth(peers)));
                 }
                 replicas.report_owed_compactions();
-                let of_old_logs = replicas.review_leftovers(now);
+                let of_old_logs = replicas.review_strays(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {
                     bytes_transferred: replicas.store().bytes_transferred(),
@@ -172,9 +172,11 @@ impl DataPlane {
                     cold_reads: replicas.store().cold_reads(),
                     ..self.modes
                 };
-                let checkup =
-                    FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
-                self.outputs.push(DataOutput::Control(checkup));
+                let health_check = FromData::HealthCheck(
+                    replicas.disk_health(now),
+                    Box::new(api.load(now, replicas, modes)),
+                );
+                self.outputs.push(DataOutput::Control(health_check));
                 let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
                 let reports = reports.chain(replicas.unreported_frames()).chain(of_old_logs);
                 self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
@@ -229,8 +231,8 @@ impl DataPlane {
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
             api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
             api::Output::Close(connection) => DataOutput::Close(connection),
-            api::Output::Admin { token, admin, warrant } => {
-                DataOutput::Control(FromData::Admin(token, admin, warrant))
+            api::Output::Admin { token, admin, fencing_token } => {
+                DataOutput::Control(FromData::Admin(token, admin, fencing_token))
             }
             api::Output::Excuse(absences) => DataOutput::Control(FromData::Excuse(absences)),
             api::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),

@@ -18,7 +18,7 @@ use shoal_base::{ClusterId, Moment, Sender, mark};
 use crate::log::Position;
 use crate::message::{Body, Message, News};
 use crate::operator::Situation;
-use crate::state::{Seat, State};
+use crate::state::{State, VoterAddress};
 use crate::{Config, JoinList, Output, listed};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -163,13 +163,13 @@ impl Founding {
     }
 
     /// We come first, and then the racks take turns.
-    fn first_voters(&self) -> Vec<Seat> {
+    fn first_voters(&self) -> Vec<VoterAddress> {
         let mut seen_in_rack = BTreeMap::new();
-        let mut founders: Vec<(u32, Seat)> = Vec::new();
+        let mut founders: Vec<(u32, VoterAddress)> = Vec::new();
         for Answer { from, rack, .. } in self.founders() {
             if founders.iter().all(|(_, seat)| seat.id != from.id) {
                 let turn = *seen_in_rack.entry(rack).and_modify(|seen| *seen += 1).or_insert(0);
-                founders.push((turn, Seat { id: from.id, address: from.address }));
+                founders.push((turn, VoterAddress { id: from.id, address: from.address }));
             }
         }
         founders.sort_by_key(|(turn, _)| *turn);

@@ -30,12 +30,12 @@ pub struct News {
     /// Whether the sender would answer the pull of a broker that has no state at all.
     pub seeds: bool,
     /// The newest that the sender has seen, and how much longer it is good for.
-    pub pulse: Option<(Pulse, Duration)>,
+    pub heartbeat: Option<(ControllerHeartbeat, Duration)>,
 }
 
 /// A controller's word that a majority still follows it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct ControllerHeartbeat {
     pub controller: Sender,
     pub term: u64,
     pub count: u64,
@@ -206,7 +206,7 @@ mod tests {
 
     use super::*;
     use crate::log::Entry;
-    use crate::state::{Seat, State, pack};
+    use crate::state::{State, VoterAddress, pack};
     use crate::{Config, Output, Quorum};
 
     #[test]
@@ -235,7 +235,7 @@ mod tests {
             }
             quorum.image().index
         };
-        let state = State::founded(cluster, vec![Seat { id: peer.id, address: peer.address }]);
+        let state = State::founded(cluster, vec![VoterAddress { id: peer.id, address: peer.address }]);
         let entry =
             |data| Body::Committed(Run { after: state.position(), entries: vec![Entry { term: 1, data }] });
         tell(Body::Beacon);

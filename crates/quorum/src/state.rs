@@ -21,7 +21,7 @@ const TERMS_IN_31_BITS: Threshold<u64> = threshold!("quorum: terms that fit Kafk
 
 /// A voter, and where to find it until it registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct VoterAddress {
     pub id: BrokerId,
     pub address: SocketAddr,
 }
@@ -53,7 +53,7 @@ impl Anchors {
 pub enum Change {
     Records(Vec<Record>),
     /// Differs from the voters before it by one at most. The voters change only while there are no anchors.
-    Voters(Vec<Seat>),
+    Voters(Vec<VoterAddress>),
     Anchors(Anchors),
 }
 
@@ -64,9 +64,9 @@ pub struct State {
     pub image: Image,
     /// Of the entry at `image.index`.
     pub term: u64,
-    pub voters: Vec<Seat>,
+    pub voters: Vec<VoterAddress>,
     /// A third voter that has just joined two. It counts as a suspect until the same voters are named again,
-    /// for the reason that `consensus/seating.rs` gives.
+    /// for the reason that `consensus/membership_change.rs` gives.
     pub on_probation: Option<BrokerId>,
     pub anchors: Anchors,
 }
@@ -116,7 +116,7 @@ impl State {
     }
 
     /// A cluster's first state. No entry leads to it, so every other broker starts from a snapshot.
-    pub fn founded(cluster: ClusterId, voters: Vec<Seat>) -> Self {
+    pub fn founded(cluster: ClusterId, voters: Vec<VoterAddress>) -> Self {
         let mut image = Image::new(cluster);
         image.index = (1 << 32) - ENTRIES_IN_32_BITS.get();
         Self {
@@ -177,7 +177,7 @@ impl State {
         Ok(())
     }
 
-    pub fn seat(&mut self, voters: Vec<Seat>) {
+    pub fn seat(&mut self, voters: Vec<VoterAddress>) {
         let before = self.voter_ids();
         let newcomer = voters.iter().map(|seat| seat.id).find(|id| !before.contains(id));
         self.on_probation = newcomer.filter(|_| (before.len(), voters.len()) == (2, 3));

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
-use shoal_metadata::{Duty, Image, Task};
-use shoal_storage::{Log, Store, Ticket};
+use shoal_metadata::{BrokerState, Image, Task};
+use shoal_storage::{Log, Lsn, Store};
 
 use crate::barrier::Barrier;
 use crate::catch_up::Pace;
@@ -13,7 +13,7 @@ use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
 use crate::notice::Notice;
-use crate::patience::{ASK_AGAIN, Stopwatch};
+use crate::timeouts::{ASK_AGAIN, Stopwatch};
 
 pub struct Context {
     pub me: Sender,
@@ -36,8 +36,8 @@ pub struct Context {
     /// The free bytes that no arriving replica may take.
     pub room_for_writes: u64,
     pub notices: VecDeque<Notice>,
-    /// In the order of their tickets.
-    pub unsynced: VecDeque<(Ticket, AfterSync)>,
+    /// In the order of their LSNs.
+    pub unsynced: VecDeque<(Lsn, AfterSync)>,
     /// Partitions with something outstanding: the only ones that are reviewed.
     pub watched: Vec<PartitionId>,
     /// Those that wait only for the controller, and are reviewed far less often. When a rack returns that is all of
@@ -85,11 +85,11 @@ impl Context {
     }
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
-        self.image.duty(broker).is_some_and(Duty::is_demoted)
+        self.image.broker_state(broker).is_some_and(BrokerState::is_demoted)
     }
 
     pub fn is_sidelined(&self, broker: BrokerId) -> bool {
-        self.image.duty(broker).is_some_and(Duty::is_sidelined)
+        self.image.broker_state(broker).is_some_and(BrokerState::is_sidelined)
     }
 
     pub fn may(&self, broker: BrokerId, task: Task) -> bool {

@@ -1,7 +1,7 @@
 //! What becomes of a copy that storage has found damaged. It serves all that it can read, and fetches the rest from a
 //! replica that it is in session with, whichever of them leads: a session shows that two logs have one history.
 //!
-//! Meanwhile it gives up its standing, but only if another can take over. Offsets that no replica can supply raise
+//! Meanwhile it gives up its state, but only if another can take over. Offsets that no replica can supply raise
 //! an alarm, and stop readers and new replicas until an operator gives them up.
 
 use std::collections::BTreeMap;
@@ -9,22 +9,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
-use shoal_metadata::{Fitness, Motion, Replica, Request, Standing, Unreadable};
+use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
 use shoal_storage::{Log, Lookup, Unfitting};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
-use crate::message::{Mending, Message, Session};
-use crate::patience::ASK_AGAIN;
+use crate::message::{Message, Repairing, Session};
 use crate::replacing::offer_for_replacement;
 use crate::review::Asks;
 use crate::role::Role;
+use crate::timeouts::ASK_AGAIN;
 
 /// Patches take no credit on their link, so only a few are asked for at a time.
 const MOST_AWAITED: usize = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 5;
-/// Before damage that nobody can mend raises an alarm.
+/// Before damage that nobody can repair raises an alarm.
 const LOST_AFTER: Duration = Duration::from_secs(10);
 /// A read must have failed again this much later, which it has by then unless reads hang. The first may have been a passing error.
 const CONFIRMED_AFTER: Duration = Duration::from_secs(5);
@@ -51,21 +51,21 @@ pub struct Damage {
     next_want: Moment,
     awaits_answer: bool,
     /// Since when no patch has come.
-    unmended_since: Option<Moment>,
+    unrepaired_since: Option<Moment>,
     /// How often an answer was late. Each time the next may take twice as long, so that patches do not pile up on a slow link.
     late_answers: u32,
     /// Replicas that could not supply an offset, although it had been wanted for long, and where what they lack ends.
     lacking: BTreeMap<(Offset, BrokerId), Offset>,
 }
 
-/// Each report of damage ends an epoch. So it is repeated only once an echo shows that the last one was lost, and not
+/// Each report of damage ends an epoch. So it is repeated only once a read index shows that the last one was lost, and not
 /// merely that our metadata is late.
 #[derive(Default)]
 enum Report {
     #[default]
     Unsent,
     Sent(Asked),
-    AwaitsEcho(u64),
+    AwaitsReadIndex(u64),
 }
 
 impl Report {
@@ -74,15 +74,15 @@ impl Report {
         match self {
             Self::Sent(asked) => {
                 if asked.again(cx) {
-                    *self = Self::AwaitsEcho(cx.next_round());
+                    *self = Self::AwaitsReadIndex(cx.next_round());
                 }
                 false
             }
-            Self::AwaitsEcho(round) if !cx.barrier.is_echoed(*round) => {
-                cx.barrier.want_echo(*round);
+            Self::AwaitsReadIndex(round) if !cx.barrier.has_read_index(*round) => {
+                cx.barrier.want_read_index(*round);
                 false
             }
-            Self::Unsent | Self::AwaitsEcho(_) => {
+            Self::Unsent | Self::AwaitsReadIndex(_) => {
                 let mut asked = Asked::default();
                 asked.again(cx);
                 *self = Self::Sent(asked);
@@ -108,17 +108,17 @@ impl Damage {
     }
 
     fn is_old(&self, now: Moment) -> bool {
-        self.unmended_since.is_some_and(|since| now - since >= LOST_AFTER)
+        self.unrepaired_since.is_some_and(|since| now - since >= LOST_AFTER)
     }
 
     fn is_confirmed(&self, log: &Log) -> bool {
-        self.unmended_since.is_some_and(|since| log.last_failed_read >= Some(since + CONFIRMED_AFTER))
+        self.unrepaired_since.is_some_and(|since| log.last_failed_read >= Some(since + CONFIRMED_AFTER))
     }
 }
 
 impl Context {
     /// Whether the log lacks anything that another copy may have. What has raised an alarm does not count against it.
-    pub fn needs_mending(&self, id: PartitionId) -> bool {
+    pub fn needs_repairing(&self, id: PartitionId) -> bool {
         let is_lost = |ours: &Range<Offset>| {
             self.image.lost_offsets(id).any(|lost| lost.start <= ours.start && ours.end <= lost.end)
         };
@@ -142,9 +142,9 @@ impl Replicas {
     pub(crate) fn review_damage(&mut self, asks: &mut Asks) {
         let cx = &mut self.cx;
         let ended = self.damaged.extract_if(.., |&id, _| !cx.store.log(id).is_some_and(Log::is_damaged));
-        asks.mended.extend(ended.filter(|(_, damage)| !damage.was_reported).map(|(id, _)| id));
+        asks.repaired.extend(ended.filter(|(_, damage)| !damage.was_reported).map(|(id, _)| id));
         for (&id, damage) in &mut self.damaged {
-            let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
+            let has_lasted = cx.now.at - *damage.unrepaired_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             // They are taken in every role, so that none is older than the last review.
             let bad_reads = cx.store.take_bad_reads(id);
             match self.roles.get_mut(&id) {
@@ -165,7 +165,8 @@ impl Replicas {
                 _ => {}
             }
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
-            let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
+            let trusted =
+                replicas.filter(|r| r.replica_state == ReplicaState::Trusted && cx.image.is_live(r.broker));
             let (ours, mut others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
             if matches!(self.roles.get(&id), Some(Role::Leader(_))) {
@@ -175,7 +176,7 @@ impl Replicas {
             damage.was_trusted |= !ours.is_empty();
             if ours.is_empty() {
                 damage.report = Report::Unsent;
-            } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {
+            } else if cx.needs_repairing(id) && (damage.yields(cx.now.at) || !others.is_empty()) {
                 damage.was_reported = true;
                 asks.damage.extend(damage.report.is_due(cx).then_some(id));
             }
@@ -222,7 +223,7 @@ impl Replicas {
             let wanted = cx.store.wanted_patches(id);
             if let Some(at) = (damage.turn / sources.len()).checked_rem(wanted.len()) {
                 let (source, session) = sources[damage.turn % sources.len()];
-                cx.links.send(source, &Message::Mending(session, Mending::Want(wanted[at].clone())));
+                cx.links.send(source, &Message::Repairing(session, Repairing::Want(wanted[at].clone())));
                 (damage.awaits_answer, damage.next_want) =
                     (true, now + ANSWER_WITHIN * (1 << damage.late_answers));
                 awaited += 1;
@@ -230,13 +231,13 @@ impl Replicas {
         }
     }
 
-    pub(crate) fn handle_mending(&mut self, from: BrokerId, session: Session, said: Mending) {
+    pub(crate) fn handle_repairing(&mut self, from: BrokerId, session: Session, said: Repairing) {
         let (id, cx) = (session.partition, &mut self.cx);
         let is_matched = |role: &&mut Role| role.matched_sessions().contains(&(from, session));
         let Some(role) = self.roles.get_mut(&id).filter(is_matched) else { return };
         if let Some(offsets) = wanted(cx.log(id), &said) {
             if let Some(answer) = answer(cx, id, offsets) {
-                cx.links.send(from, &Message::Mending(session, answer));
+                cx.links.send(from, &Message::Repairing(session, answer));
             }
             return;
         }
@@ -244,21 +245,21 @@ impl Replicas {
         let Some(damage) = self.damaged.get_mut(&id) else { return };
         (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
         let is_of_no_use = match said {
-            Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => false,
-            Mending::Patch(patch) => {
+            Repairing::Want(_) | Repairing::WantAnew(_) | Repairing::Loading => false,
+            Repairing::Patch(patch) => {
                 let Range { start, end } = patch.offsets();
-                let outcome = cx.store.mend(cx.now.at, id, patch.knowing(cx.image.skips(id)));
+                let outcome = cx.store.repair(cx.now.at, id, patch.knowing(cx.image.skips(id)));
                 match (outcome, role) {
                     // Its patches would fit once it had compacted, which a damaged log does not.
                     (Err(Unfitting), Role::Leader(leader)) if leader.has_damaged_follower(from) => {
                         damage.lacking.extend(damage.is_old(cx.now.at).then_some(((start, from), end)));
                     }
-                    (Err(Unfitting), Role::Follower(follower)) => follower.give_up_mending(cx),
-                    _ => (damage.unmended_since, damage.lacking) = (None, BTreeMap::new()),
+                    (Err(Unfitting), Role::Follower(follower)) => follower.give_up_repairing(cx),
+                    _ => (damage.unrepaired_since, damage.lacking) = (None, BTreeMap::new()),
                 }
                 outcome.is_err()
             }
-            Mending::Lacks(Range { start, end }) => {
+            Repairing::Lacks(Range { start, end }) => {
                 if damage.is_old(cx.now.at) && cx.log(id).damage_at(start).is_some() {
                     damage.lacking.insert((start, from), end);
                 }
@@ -271,7 +272,7 @@ impl Replicas {
     }
 
     /// Some or all of the log's damage is gone.
-    pub(crate) fn handle_mended(&mut self, id: PartitionId) {
+    pub(crate) fn handle_repaired(&mut self, id: PartitionId) {
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => {
                 leader.review_generation(&mut self.cx);
@@ -295,7 +296,9 @@ impl Replicas {
             if damage.is_old(cx.now.at) && damage.is_confirmed(log) && partition.leader == Some(cx.me.id) {
                 // One that is to stay may come back with the records, so they are not given up without it.
                 let is_written_off = |it: &Replica| {
-                    cx.skips_unreadable(id) && it.motion == Motion::Leaving && !cx.image.is_live(it.broker)
+                    cx.skips_unreadable(id)
+                        && it.reassignment_role == ReassignmentRole::Leaving
+                        && !cx.image.is_live(it.broker)
                 };
                 let awaited =
                     partition.replicas.iter().filter(|it| it.broker != cx.me.id && !is_written_off(it));
@@ -318,11 +321,11 @@ impl Replicas {
     }
 }
 
-fn wanted(log: &Log, said: &Mending) -> Option<Range<Offset>> {
+fn wanted(log: &Log, said: &Repairing) -> Option<Range<Offset>> {
     match *said {
-        Mending::Want(Range { start, end }) => Some(start..end),
+        Repairing::Want(Range { start, end }) => Some(start..end),
         // A gap just before our damage must not pass for a part of it.
-        Mending::WantAnew(Range { start, end }) => {
+        Repairing::WantAnew(Range { start, end }) => {
             Some(start..log.damage().map(|it| it.start).filter(|&it| it > start).fold(end, Offset::min))
         }
         _ => None,
@@ -330,17 +333,17 @@ fn wanted(log: &Log, said: &Mending) -> Option<Range<Offset>> {
 }
 
 /// There is none for offsets that we have deleted, since whoever asks is about to delete them too.
-fn answer(cx: &mut Context, id: PartitionId, offsets: Range<Offset>) -> Option<Mending> {
+fn answer(cx: &mut Context, id: PartitionId, offsets: Range<Offset>) -> Option<Repairing> {
     let (from, log) = (offsets.start, cx.log(id));
     if from < log.start() {
         return None;
     }
     if from >= log.end() {
-        return Some(Mending::Lacks(offsets));
+        return Some(Repairing::Lacks(offsets));
     }
     Some(match cx.store.patch(id, offsets) {
-        Lookup::Found(patch) => Mending::Patch(patch),
-        Lookup::Loading => Mending::Loading,
-        Lookup::Damaged => Mending::Lacks(from..cx.log(id).damage().find(|it| it.end > from)?.end),
+        Lookup::Found(patch) => Repairing::Patch(patch),
+        Lookup::Loading => Repairing::Loading,
+        Lookup::Damaged => Repairing::Lacks(from..cx.log(id).damage().find(|it| it.end > from)?.end),
     })
 }

@@ -1,7 +1,7 @@
 //! Nothing is deleted or compacted by a setting that is no longer in force.
 //!
 //! The store finds what has expired by the settings in our image, which may be old. A finding therefore waits for an
-//! [echo](crate::barrier), and is dropped if the settings or the leader change meanwhile. So whatever goes had expired, at
+//! [read index](crate::barrier), and is dropped if the settings or the leader change meanwhile. So whatever goes had expired, at
 //! some moment, by the settings that the cluster had at that moment. Without a controller nothing goes.
 
 use std::collections::BTreeMap;
@@ -12,10 +12,10 @@ use shoal_storage::Expiry;
 
 use crate::Replicas;
 use crate::notice::Output;
-use crate::patience::ASK_AGAIN_AT_LEISURE;
 use crate::role::Role;
+use crate::timeouts::ASK_AGAIN_AT_LEISURE;
 
-/// Each waits for the echo of the number that comes with it.
+/// Each waits for the read index of the number that comes with it.
 #[derive(Default)]
 pub struct Expiries {
     found: BTreeMap<PartitionId, (u64, Expiry)>,
@@ -24,7 +24,7 @@ pub struct Expiries {
 }
 
 impl Expiries {
-    pub fn await_echo(&self) -> bool {
+    pub fn await_read_index(&self) -> bool {
         !self.found.is_empty() || self.time_in_question.is_some()
     }
 
@@ -54,25 +54,28 @@ impl Replicas {
 
     /// No client waits, so the answer comes with the controller's ordinary heartbeat.
     pub(crate) fn ask_about_expiries(&mut self, outputs: &mut Vec<Output>) {
-        if self.cx.expiries.await_echo() && self.echo_asked.again_after(&self.cx, ASK_AGAIN_AT_LEISURE) {
-            outputs.push(Output::Ask(Request::Echo(self.cx.rounds)));
+        if self.cx.expiries.await_read_index()
+            && self.read_index_asked.again_after(&self.cx, ASK_AGAIN_AT_LEISURE)
+        {
+            outputs.push(Output::Ask(Request::ReadIndex(self.cx.rounds)));
         }
     }
 
     pub(crate) fn carry_out_expiries(&mut self) {
-        self.echo_asked = Default::default();
+        self.read_index_asked = Default::default();
         let cx = &mut self.cx;
         if let Some((_, time)) =
-            cx.expiries.time_in_question.take_if(|(round, _)| cx.barrier.is_echoed(*round))
+            cx.expiries.time_in_question.take_if(|(round, _)| cx.barrier.has_read_index(*round))
         {
             cx.expiries.confirmed_time = Some(time);
         }
-        let confirmed =
-            Vec::from_iter(cx.expiries.found.extract_if(.., |_, (round, _)| cx.barrier.is_echoed(*round)));
+        let confirmed = Vec::from_iter(
+            cx.expiries.found.extract_if(.., |_, (round, _)| cx.barrier.has_read_index(*round)),
+        );
         for (id, (_, Expiry { cutoffs, uncommitted_before, compact_before })) in confirmed {
             if let Some(Role::Leader(leader)) = self.roles.get_mut(&id) {
                 cutoffs.into_iter().for_each(|cutoffs| leader.handle_expired(cx, cutoffs));
-                uncommitted_before.into_iter().for_each(|offset| leader.skip_overhang(cx, offset));
+                uncommitted_before.into_iter().for_each(|offset| leader.skip_uncommitted_tail(cx, offset));
             }
             if let Some(offset) = compact_before {
                 cx.store.compact_before(id, offset, cx.image.skips(id));

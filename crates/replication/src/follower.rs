@@ -28,12 +28,12 @@ pub struct Follower {
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
-    /// The log needed mending, or had yet to be verified, when the session was opened.
+    /// The log needed repairing, or had yet to be verified, when the session was opened.
     was_damaged: bool,
     /// Or it was of another generation.
     was_outdated: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
-    is_beyond_mending: bool,
+    is_beyond_repairing: bool,
     /// How far the leader has asked us to compact in this session.
     pub asked_clean: Offset,
     /// The high watermark that consumers were last told of, if any has read here in this session.
@@ -61,7 +61,7 @@ impl Follower {
             unfit_bytes: None,
             was_damaged: false,
             was_outdated: false,
-            is_beyond_mending: false,
+            is_beyond_repairing: false,
             asked_clean: 0,
             readers_know: None,
         };
@@ -81,8 +81,8 @@ impl Follower {
         self.epoch_start.is_some()
     }
 
-    pub fn give_up_mending(&mut self, cx: &mut Context) {
-        if self.was_damaged && !std::mem::replace(&mut self.is_beyond_mending, true) {
+    pub fn give_up_repairing(&mut self, cx: &mut Context) {
+        if self.was_damaged && !std::mem::replace(&mut self.is_beyond_repairing, true) {
             self.open_session(cx);
         }
     }
@@ -90,7 +90,7 @@ impl Follower {
     /// Only a new session tells the leader whether it may vouch for us.
     pub fn review_damage(&mut self, cx: &mut Context) {
         let id = self.session.partition;
-        if (self.was_damaged, self.was_outdated) != (cx.may_need_mending(id), cx.log(id).is_outdated()) {
+        if (self.was_damaged, self.was_outdated) != (cx.may_need_repairing(id), cx.log(id).is_outdated()) {
             self.open_session(cx);
         }
     }
@@ -105,10 +105,10 @@ impl Follower {
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
-        self.was_damaged = cx.may_need_mending(self.session.partition);
+        self.was_damaged = cx.may_need_repairing(self.session.partition);
         self.was_outdated = cx.log(self.session.partition).is_outdated();
-        self.is_beyond_mending &= self.was_damaged && cx.log(self.session.partition).is_damaged();
-        if self.is_beyond_mending {
+        self.is_beyond_repairing &= self.was_damaged && cx.log(self.session.partition).is_damaged();
+        if self.is_beyond_repairing {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
         } else {
             self.ask_for_batches(cx);
@@ -215,7 +215,7 @@ impl Follower {
             }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
-                // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
+                // Skipping an uncommitted tail stands for copying and deleting it, which would have left the stamp.
                 let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
                 cx.store.restart_at(id, start, past);
                 cx.store.expect(id, history);
@@ -270,7 +270,7 @@ impl Follower {
     /// An arriving replica leaves the last room to new writes. The controller begins only moves that fit, but it
     /// hears of the disk seconds late, or may be gone.
     fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {
-        // The journal, a segment and the reserve may each grow by the batch, which must not come out of that room.
+        // The WAL, a segment and the reserve may each grow by the batch, which must not come out of that room.
         let must_yield = cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64
             && cx.is_arriving(self.session.partition);
         mark!("replication: an arriving replica leaves the last room to new writes", if must_yield);

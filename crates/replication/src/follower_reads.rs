@@ -5,7 +5,7 @@
 //! to the leader.
 
 use shoal_base::{BrokerId, Now, Offset, PartitionId};
-use shoal_metadata::{Standing, Task};
+use shoal_metadata::{ReplicaState, Task};
 use shoal_storage::Log;
 
 use crate::Replicas;
@@ -13,8 +13,8 @@ use crate::context::Context;
 use crate::follower::Follower;
 use crate::message::{FromFollower, Message};
 use crate::notice::Notice;
-use crate::patience::GIVE_UP;
 use crate::role::Role;
+use crate::timeouts::GIVE_UP;
 
 impl Replicas {
     /// The log, if we follow and may serve from this offset. A [`Notice::Readable`] comes whenever that may have changed.
@@ -74,7 +74,7 @@ impl Follower {
 
     fn is_fit_to_serve(&self, cx: &mut Context) -> bool {
         let ours = cx.image.partition(self.session.partition).and_then(|it| it.replica(cx.me.id));
-        ours.is_some_and(|it| it.standing == Standing::Trusted)
+        ours.is_some_and(|it| it.replica_state == ReplicaState::Trusted)
             && cx.may(cx.me.id, Task::StayInSync)
             && self.has_begun()
             && cx.links.peer(self.leader).is_some_and(|peer| peer.silence(&cx.clock) < GIVE_UP)

@@ -185,7 +185,7 @@ impl Replicas {
                 Message::Examine(accused) => {
                     cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
                 }
-                Message::Mending(session, said) => self.handle_mending(from, session, said),
+                Message::Repairing(session, said) => self.handle_repairing(from, session, said),
                 Message::Transfer(session, number, said) => self.handle_transfer(from, session, number, said),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }

@@ -44,7 +44,7 @@ pub struct Answer {
     has_other_batch: bool,
 }
 
-pub(crate) struct Leftover {
+pub(crate) struct Stray {
     since: Moment,
     /// How much of its [pair](crate::pair) may be acknowledged, if that leader has led until the removal and has stayed. Otherwise zero.
     pub paired: Offset,
@@ -60,7 +60,7 @@ pub(crate) struct Inquiries {
     answers: BTreeMap<Sender, Vec<(PartitionId, Answer)>>,
 }
 
-impl Leftover {
+impl Stray {
     pub fn since(since: Moment) -> Self {
         Self { since, paired: 0, question: None }
     }
@@ -110,15 +110,15 @@ impl Replicas {
 
     /// `None` while it loads.
     fn question_about(&mut self, id: PartitionId) -> Option<Question> {
-        let (cx, leftover) = (&mut self.cx, self.removed_at.get_mut(&id)?);
-        if leftover.question.is_none() {
+        let (cx, stray) = (&mut self.cx, self.removed_at.get_mut(&id)?);
+        if stray.question.is_none() {
             let (last, committed) =
-                (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed().max(leftover.paired));
+                (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed().max(stray.paired));
             let last_committed =
                 Fingerprints::read(cx, id, committed - 1)?.first_in(committed - 1..committed);
-            leftover.question = Some(Question { last, last_committed });
+            stray.question = Some(Question { last, last_committed });
         }
-        leftover.question
+        stray.question
     }
 
     fn answer(&mut self, asker: Sender, id: PartitionId, to: Question) {

@@ -3,8 +3,8 @@
 
 use crate::Replicas;
 use crate::notice::{Notice, Refusal};
-use crate::patience::{ASK_AGAIN, GIVE_UP, SLOW};
 use crate::role::Role;
+use crate::timeouts::{ASK_AGAIN, GIVE_UP, SLOW};
 
 impl Replicas {
     pub(crate) fn review_isolation(&mut self) {

@@ -58,7 +58,7 @@ pub enum Message {
     /// This broker seems slow to me. Time it too, if you are linked to it.
     Examine(BrokerId),
     /// Either side of a session may ask, once the leader has said `Begin`.
-    Mending(Session, Mending),
+    Repairing(Session, Repairing),
     /// The answer to anything said about a topic that the metadata of this index no longer has.
     TopicDeleted {
         partition: PartitionId,
@@ -113,7 +113,7 @@ pub struct News {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Mending {
+pub enum Repairing {
     /// I cannot read these offsets.
     Want(Range<Offset>),
     Patch(Patch),
@@ -137,7 +137,7 @@ pub struct Session {
 pub enum FromFollower {
     /// Opens a session, and shows the batches that the leader is likely to ask for, if they are in memory.
     Follow(Position, Fingerprints),
-    /// Opens a session only to ask leave to cut a damaged log that cannot be mended.
+    /// Opens a session only to ask leave to cut a damaged log that cannot be repaired.
     Damaged,
     /// Send no more.
     Leave(Position),

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_metadata::Motion;
+use shoal_metadata::ReassignmentRole;
 use shoal_storage::Log;
 
 use crate::context::Context;
@@ -39,7 +39,8 @@ impl Context {
     /// elected without an operator's word, and without this log as a candidate: under `auto.gone.after.ms`, or once it is removed.
     pub fn waives(&self, id: PartitionId) -> bool {
         let ours = self.image.partition(id).and_then(|partition| partition.replica(self.me.id));
-        self.image.settings().takes_one_round() && ours.is_some_and(|it| it.motion != Motion::Leaving)
+        self.image.settings().takes_one_round()
+            && ours.is_some_and(|it| it.reassignment_role != ReassignmentRole::Leaving)
     }
 
     /// Records the waiver, or ends it. Nothing beyond `acknowledged_within` can any more be acknowledged by an earlier one.

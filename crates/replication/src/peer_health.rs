@@ -18,8 +18,8 @@ use crate::Replicas;
 use crate::link::{AnswerTimes, Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
-use crate::patience::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 use crate::role::Role;
+use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
 /// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.

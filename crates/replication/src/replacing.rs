@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Moment, Offset, PartitionId};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Provenance;
 
 use crate::Replicas;
 use crate::context::Context;
-use crate::message::{Mending, Message, Session};
-use crate::patience::ASK_AGAIN;
+use crate::message::{Message, Repairing, Session};
 use crate::role::Role;
+use crate::timeouts::ASK_AGAIN;
 
 /// Each takes the room of a segment, and patches take no credit on their link.
 const MOST_AT_ONCE: usize = 4;
@@ -38,8 +38,8 @@ pub fn become_outdated(
     is_served: bool,
 ) {
     cx.store.compare_generations(id, leader, has_our_basis);
-    let standing = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.standing);
-    if is_served && cx.log(id).is_outdated() && standing != Some(Standing::Trusted) {
+    let replica_state = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.replica_state);
+    if is_served && cx.log(id).is_outdated() && replica_state != Some(ReplicaState::Trusted) {
         cx.store.clear_stamp(id);
     }
 }
@@ -63,7 +63,7 @@ impl Replicas {
             if want.is_none()
                 && let Some(offsets) = cx.store.go_on_replacing(now, id)
             {
-                cx.links.send(follower.leader, &Message::Mending(session, Mending::WantAnew(offsets)));
+                cx.links.send(follower.leader, &Message::Repairing(session, Repairing::WantAnew(offsets)));
                 self.wants.insert(id, Want { session, again_at: now + ANSWER_WITHIN, is_refused: false });
             }
         }
@@ -71,22 +71,22 @@ impl Replicas {
 }
 
 /// It may be the answer to what the log's damage wants instead, and then does no harm.
-pub fn offer_for_replacement(cx: &mut Context, wants: &mut Wants, id: PartitionId, answer: &Mending) {
+pub fn offer_for_replacement(cx: &mut Context, wants: &mut Wants, id: PartitionId, answer: &Repairing) {
     let (now, asked) = (cx.now.at, wants.remove(&id));
     match answer {
-        Mending::Patch(patch) => cx.store.replace(now, id, patch),
-        Mending::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
+        Repairing::Patch(patch) => cx.store.replace(now, id, patch),
+        Repairing::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
             Some(lost) => cx.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end)),
             None => {
                 let refused = |want| (id, Want { again_at: now + ASK_AGAIN, is_refused: true, ..want });
                 wants.extend(asked.map(refused));
             }
         },
-        Mending::Want(_) | Mending::WantAnew(_) | Mending::Loading => {}
+        Repairing::Want(_) | Repairing::WantAnew(_) | Repairing::Loading => {}
     }
 }
 
-/// The leader cannot read this offset. If we can, it is about to be mended from our copy.
+/// The leader cannot read this offset. If we can, it is about to be repaired from our copy.
 fn lacked_by_both(cx: &mut Context, id: PartitionId, offset: Offset) -> Option<Range<Offset>> {
     _ = cx.store.read(id, offset, Offset::MAX, 0);
     let lost = cx.image.lost_offsets(id).find(|it| it.contains(&offset)).cloned();

@@ -14,15 +14,15 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::expiry::Expiries;
 use crate::inbox::Append;
-use crate::inquiry::{Inquiries, Leftover};
+use crate::inquiry::{Inquiries, Stray};
 use crate::link::confirmations::Point;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
-use crate::patience::{REVIEW, Stopwatch};
 use crate::peer_health::Comparison;
 use crate::replacing::Wants;
 use crate::role::Role;
+use crate::timeouts::{REVIEW, Stopwatch};
 use crate::usage::UsageReporter;
 use crate::verification::Verifications;
 
@@ -35,11 +35,11 @@ pub struct Replicas {
     pub(crate) wants: Wants,
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
-    pub(crate) removed_at: BTreeMap<PartitionId, Leftover>,
+    pub(crate) removed_at: BTreeMap<PartitionId, Stray>,
     pub(crate) inquiries: Inquiries,
     /// The partitions of which the metadata says that we may hold such a log.
-    pub(crate) expected_leftovers: BTreeSet<PartitionId>,
-    pub(crate) echo_asked: Asked,
+    pub(crate) expected_strays: BTreeSet<PartitionId>,
+    pub(crate) read_index_asked: Asked,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) catch_up: CatchUp,
     /// Neither a controller nor any peer has been heard for seconds.
@@ -99,8 +99,8 @@ impl Replicas {
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
-            expected_leftovers: BTreeSet::new(),
-            echo_asked: Asked::default(),
+            expected_strays: BTreeSet::new(),
+            read_index_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
             catch_up: CatchUp::default(),
             cut_off: false,
@@ -228,7 +228,7 @@ impl Replicas {
     fn release_synced(&mut self) {
         let cx = &mut self.cx;
         let synced = cx.store.synced();
-        while let Some((_, then)) = cx.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+        while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match then {
                 AfterSync::LeaderHolds(id, epoch) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.advance(cx),
@@ -299,8 +299,8 @@ impl Replicas {
                     self.handle_set_aside(id);
                     continue;
                 }
-                storage::Notice::Mended(id) => {
-                    self.handle_mended(id);
+                storage::Notice::Repaired(id) => {
+                    self.handle_repaired(id);
                     id
                 }
                 storage::Notice::Damaged(id) => {

@@ -2,13 +2,13 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, Now, PartitionId};
-use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip, Standing};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, ReplicaState, Request, Skip};
 use shoal_storage::Log;
 
 use crate::Replicas;
 use crate::notice::Output;
-use crate::patience::ASK_AGAIN;
 use crate::role::Role;
+use crate::timeouts::ASK_AGAIN;
 
 #[derive(Default)]
 pub struct Asks {
@@ -18,7 +18,7 @@ pub struct Asks {
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
-    pub mended: Vec<PartitionId>,
+    pub repaired: Vec<PartitionId>,
     pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
     verified: Vec<(PartitionId, u32)>,
 }
@@ -35,7 +35,7 @@ impl Asks {
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
-            any(self.mended, Request::ReportMended),
+            any(self.repaired, Request::ReportRepaired),
             any(self.skips, Request::GiveUp),
             any(self.verified, Request::ReportVerified),
         ];
@@ -60,9 +60,9 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
 
 impl Replicas {
     /// Whether some partition that we lead has long acknowledged no write, because all are overdue.
-    pub fn has_long_drought(&self, now: Now) -> bool {
+    pub fn has_long_write_stall(&self, now: Now) -> bool {
         let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
-        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_drought(now.at)))
+        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_write_stall(now.at)))
     }
 
     pub(crate) fn needs_review(&self) -> bool {
@@ -73,7 +73,7 @@ impl Replicas {
             || cx.store.logs_being_replaced().next().is_some()
             || !self.verifications.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
-            || cx.expiries.await_echo()
+            || cx.expiries.await_read_index()
             || self.deletion_reporter.needs_review()
             || self.catch_up.needs_review()
             || self.cut_off
@@ -113,12 +113,13 @@ impl Replicas {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
             Some(Role::Leaderless { epoch, written, asked, memory }) => {
                 // A trusted log could be elected as it is, so a disk that hangs need not keep the others waiting.
-                let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.standing);
-                if (cx.store.synced() >= *written || ours() == Some(Standing::Trusted)) && asked.again(cx) {
+                let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.replica_state);
+                if (cx.store.synced() >= *written || ours() == Some(ReplicaState::Trusted)) && asked.again(cx)
+                {
                     let mut report = report_of(id, *epoch, cx.log(id));
                     report.committed_within = memory.committed_within;
                     // No leader has spared the log on which the pair of a suspect rests.
-                    memory.pair.take_if(|_| ours() != Some(Standing::Trusted));
+                    memory.pair.take_if(|_| ours() != Some(ReplicaState::Trusted));
                     report.was_trusted = self.damaged.get(&id).is_some_and(|damage| damage.was_trusted);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);

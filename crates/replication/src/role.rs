@@ -1,8 +1,8 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
 use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, Retention};
-use shoal_metadata::{Delta, Floor, Image, Lineage, LogDisk, Partition, Reach};
-use shoal_storage::{Label, Log, Ticket};
+use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk, Partition, Reach};
+use shoal_storage::{Label, Log, Lsn};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
@@ -17,7 +17,7 @@ pub enum Role {
     /// The log stands still, and the controller is told how far it reaches once `written` is synced.
     Leaderless {
         epoch: LeaderEpoch,
-        written: Ticket,
+        written: Lsn,
         asked: Asked,
         memory: Memory,
     },
@@ -137,11 +137,10 @@ impl Replicas {
         for &id in &touched {
             self.assume_role(&image, id);
         }
-        let with_lineage = image
-            .topics()
-            .filter(|_| delta.everything)
-            .flat_map(|topic| topic.lineages.keys().map(|&index| PartitionId { topic: topic.id, index }));
-        self.note_expected_leftovers(&image, with_lineage.chain(delta.partitions.iter().copied()));
+        let with_election_history = image.topics().filter(|_| delta.everything).flat_map(|topic| {
+            topic.election_histories.keys().map(|&index| PartitionId { topic: topic.id, index })
+        });
+        self.note_expected_strays(&image, with_election_history.chain(delta.partitions.iter().copied()));
         if !touched.is_empty() {
             self.find_partners(&image);
         }
@@ -150,7 +149,7 @@ impl Replicas {
             self.review_at = Some(now.at);
         }
         self.retry_early_follows();
-        self.accept_echo();
+        self.accept_read_index();
         self.note_deletions();
     }
 
@@ -158,12 +157,12 @@ impl Replicas {
         let cx = &mut self.cx;
         let ours =
             image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
-        let is_leftover =
+        let is_stray =
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
-            |role: &Role| !is_leftover && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
+            |role: &Role| !is_stray && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
         let last_pair = self.roles.get(&id).and_then(|role| role.memory().pair);
-        let memory = self.roles.get(&id).filter(|_| !is_leftover).map(Role::memory).unwrap_or_default();
+        let memory = self.roles.get(&id).filter(|_| !is_stray).map(Role::memory).unwrap_or_default();
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
@@ -175,13 +174,13 @@ impl Replicas {
             }
             role.end(&mut self.cx);
         }
-        if is_leftover && !self.try_to_remove(id) {
+        if is_stray && !self.try_to_remove(id) {
             let has_stayed = |pair: &Pair| {
-                image.leftovers(id).any(|it| it == (self.cx.me.id, pair.epoch.next()))
+                image.strays(id).any(|it| it == (self.cx.me.id, pair.epoch.next()))
                     && image.partition(id).is_some_and(|it| it.replica(pair.with).is_some())
             };
-            if let Some((pair, leftover)) = last_pair.filter(has_stayed).zip(self.removed_at.get_mut(&id)) {
-                leftover.paired = pair.end.min(self.cx.log(id).acknowledged_within());
+            if let Some((pair, stray)) = last_pair.filter(has_stayed).zip(self.removed_at.get_mut(&id)) {
+                stray.paired = pair.end.min(self.cx.log(id).acknowledged_within());
             }
             return;
         }
@@ -201,7 +200,7 @@ impl Replicas {
         let has_begun = matches!(self.roles.get(&id), Some(Role::Follower(it)) if it.has_begun());
         if has_begun || partition.in_sync().any(|it| it == cx.me.id) {
             for &floor in topic.floors_of(id.index) {
-                let reach = reach_of(floor, cx.log(id), image.lineage(id));
+                let reach = reach_of(floor, cx.log(id), image.election_history(id));
                 match partition.leader == Some(cx.me.id) {
                     true => cx.store.raise_start(id, reach),
                     false => delete_before(cx, id, reach),
@@ -238,14 +237,15 @@ impl Replicas {
 }
 
 /// How far a floor deletes in this log.
-fn reach_of(floor: Floor, log: &Log, lineage: Option<&Lineage>) -> Offset {
+fn reach_of(floor: Floor, log: &Log, election_history: Option<&ElectionHistory>) -> Offset {
     let (reach, end) = match log.end_of_epoch(floor.epoch) {
-        Some((epoch, end)) => (floor.reach(epoch, lineage), end),
+        Some((epoch, end)) => (floor.reach(epoch, election_history), end),
         None => (floor.offset, log.start()),
     };
     // A gap that compaction left counts as the next epoch's, though the floor's own may have written there.
     let gap_end = log.epoch_at(end).map_or(end, |next| {
-        let parted_from = lineage.and_then(|lineage| lineage.parted_from(floor.epoch, next));
+        let parted_from =
+            election_history.and_then(|election_history| election_history.parted_from(floor.epoch, next));
         log.first_batch_after(floor.epoch).min(parted_from.unwrap_or(Offset::MAX))
     });
     reach.min(gap_end.max(end))

@@ -65,14 +65,15 @@ fn is_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 
 /// Whether it lacks records of which this log [cannot tell](crate::pair), and that no earlier leader had given up.
 fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
-    let (log, lineage) = (cx.log(id), cx.image.lineage(id));
+    let (log, election_history) = (cx.log(id), cx.image.election_history(id));
     lacking_from(cx, id, parting) < log.acknowledged_within()
         && (parting.is_epoch_reused
             || log.agreed_epoch() > cx.image.partition(id).map(|it| it.epoch)
-            || lineage.is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
+            || election_history
+                .is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
 }
 
-/// Where the leader does not know its own history, only the lineage can clear a record.
+/// Where the leader does not know its own history, only the election history can clear a record.
 fn lacking_from(cx: &Context, id: PartitionId, Parting { earliest, latest, .. }: Parting) -> Offset {
     doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest)).max(cx.log(id).start())
 }
@@ -103,7 +104,7 @@ fn doubted_from(cx: &Context, id: PartitionId) -> Option<Offset> {
     if agreed > Some(cx.image.partition(id)?.epoch) {
         return Some(0);
     }
-    cx.image.lineage(id)?.doubted_from(agreed)
+    cx.image.election_history(id)?.doubted_from(agreed)
 }
 
 impl Replicas {

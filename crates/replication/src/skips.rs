@@ -10,7 +10,7 @@ use shoal_base::{Batch, NewBatch, Offset, PartitionId};
 use shoal_metadata::Skip;
 
 use crate::context::{Asked, Context};
-use crate::patience::ASK_AGAIN_AT_LEISURE;
+use crate::timeouts::ASK_AGAIN_AT_LEISURE;
 
 impl Context {
     pub fn skips_unreadable(&self, id: PartitionId) -> bool {

@@ -1,6 +1,6 @@
 //! No move gives up a copy on the strength of one that nobody has read.
 //!
-//! Damage can lie unseen for days, and the copy that leaves may be the only one that could mend it. A replica that
+//! Damage can lie unseen for days, and the copy that leaves may be the only one that could repair it. A replica that
 //! arrives with an empty log is sent every batch, which verifies them. The other cases need a read of their own:
 //!
 //! - **No replica arrives.** Those that stay read their logs through, and the move ends on the word of one that has no damage.
@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Motion, Partition, Standing};
+use shoal_metadata::{Partition, ReassignmentRole, ReplicaState};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
@@ -26,15 +26,17 @@ pub type Verifications = BTreeMap<PartitionId, Verification>;
 
 impl Context {
     /// Whether no leader may vouch for this log, since it lacks or may lack something that another copy has.
-    pub fn may_need_mending(&self, id: PartitionId) -> bool {
-        self.needs_mending(id)
+    pub fn may_need_repairing(&self, id: PartitionId) -> bool {
+        self.needs_repairing(id)
             || self.log(id).is_outdated()
             || !self.store.is_sound(id) && self.is_arriving(id)
     }
 
     pub fn is_arriving(&self, id: PartitionId) -> bool {
         let ours = self.image.partition(id).and_then(|it| it.replica(self.me.id));
-        ours.is_some_and(|replica| replica.motion == Motion::Arriving && !replica.is_in_sync())
+        ours.is_some_and(|replica| {
+            replica.reassignment_role == ReassignmentRole::Arriving && !replica.is_in_sync()
+        })
     }
 }
 
@@ -65,8 +67,9 @@ impl Replicas {
                 (Verification::Staying(asked), Some(partition), Some(_))
                     if partition.awaits_word_of(cx.me.id) =>
                 {
-                    let is_trusted =
-                        partition.replica(cx.me.id).is_some_and(|it| it.standing == Standing::Trusted);
+                    let is_trusted = partition
+                        .replica(cx.me.id)
+                        .is_some_and(|it| it.replica_state == ReplicaState::Trusted);
                     // Not even what counts as lost is let through, since reads may only be failing for a while.
                     if is_trusted && cx.store.is_sound(id) && asked.again(cx) {
                         verified.push((id, partition.version));

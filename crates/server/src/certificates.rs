@@ -46,26 +46,26 @@ impl Certificates {
         let (shared, demanded_of_peers) = (Arc::downgrade(&current), files.peer_authorities.is_some());
         // A thread of its own, since the files may be on a disk that hangs.
         let watch = move || {
-            let mut complaint = None;
+            let mut log_throttle = None;
             while let Some(current) = shared.upgrade() {
                 std::thread::sleep(LOOK_EVERY);
                 let latest = files.fingerprint();
                 let expires = current.read().expect("a panic ends the process").expires;
                 // Files that were refused are tried again, since time alone can make a certificate valid.
                 if latest == loaded && SystemTime::now() <= expires {
-                    complaint = None;
+                    log_throttle = None;
                     continue;
                 }
                 match files.read(sasl).map_err(|why| why.to_string()) {
                     Ok(settings) => {
                         *current.write().expect("a panic ends the process") = settings;
-                        (loaded, complaint) = (latest, None);
+                        (loaded, log_throttle) = (latest, None);
                         tracing::info!("reloaded the certificates");
                     }
-                    Err(why) if complaint.as_ref() == Some(&why) => {}
+                    Err(why) if log_throttle.as_ref() == Some(&why) => {}
                     Err(why) => {
                         tracing::warn!("keeping the old certificates: {why}");
-                        complaint = Some(why);
+                        log_throttle = Some(why);
                     }
                 }
             }

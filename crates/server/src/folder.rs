@@ -105,7 +105,7 @@ pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Resu
         if !std::mem::replace(&mut has_said_so, true) {
             tracing::error!("waiting for free space in which to {purpose}");
         }
-        // A recovery reads the whole journal, and should leave the disk to whoever is making room.
+        // A recovery reads the whole WAL, and should leave the disk to whoever is making room.
         std::thread::sleep(pause);
         pause = LONGEST_PAUSE.min(2 * pause);
     }

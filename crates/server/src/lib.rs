@@ -5,7 +5,7 @@
 //!          |                      |
 //!   control thread  <- mail ->  data thread  <- links, once proven
 //!          |                      |
-//!   metadata worker       journal, background and read workers
+//!   metadata worker       WAL, background and read workers
 //! ```
 //!
 //! Both threads are plain event loops: wait, read all that is there, let the state machine think
@@ -13,7 +13,6 @@
 
 mod certificates;
 mod clock;
-mod complaint;
 mod control;
 mod data;
 mod error;
@@ -21,7 +20,7 @@ mod events;
 mod floating;
 mod folder;
 mod listeners;
-mod lobby;
+mod log_throttle;
 mod mail;
 mod names;
 mod net;
@@ -32,6 +31,7 @@ pub mod peer;
 mod process;
 mod recycling;
 mod start;
+mod tls_acceptor;
 mod workers;
 
 pub use certificates::TlsFiles;

@@ -9,9 +9,9 @@ use shoal_status::Sample;
 
 use crate::Error;
 use crate::data::Connection;
-use crate::lobby::Receipt;
 use crate::net::{Loan, Stream};
 use crate::peer::Channel;
+use crate::tls_acceptor::Permit;
 
 pub enum ControlMail {
     Input(ControlInput),
@@ -34,8 +34,8 @@ pub enum DataMail {
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
     Bulk(Box<Channel>, Option<SocketAddr>),
-    /// From the lobby.
-    Client(Stream, SocketAddr, crate::listeners::Terms, Receipt),
+    /// From the TLS acceptor.
+    Client(Stream, SocketAddr, crate::listeners::Terms, Permit),
     /// Back from a socket thread.
     LentClients(Loan<Connection>),
     LentLinks(Loan<Channel>),

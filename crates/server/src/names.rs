@@ -11,8 +11,8 @@ use shoal_node::ControlInput;
 use shoal_node::quorum::JoinList;
 
 use crate::clock;
-use crate::complaint::Complaint;
 use crate::events::Mailbox;
+use crate::log_throttle::LogThrottle;
 use crate::mail::ControlMail;
 
 const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
@@ -21,11 +21,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 
 pub fn resolve(endpoint: &Endpoint) -> SocketAddr {
-    let mut complaint = Complaint::default();
+    let mut log_throttle = LogThrottle::default();
     loop {
         match look_up(endpoint) {
             Some(address) => return address,
-            None => wait_for(&endpoint.host, &mut complaint),
+            None => wait_for(&endpoint.host, &mut log_throttle),
         }
     }
 }
@@ -49,7 +49,7 @@ impl JoinNames {
         let mut is_member = Some(is_member);
         let mut names =
             Self { entries: join.into_iter().map(|it| (it, None)).collect(), advertised, own_port };
-        let (started, mut complaint) = (clock::moment(), Complaint::default());
+        let (started, mut log_throttle) = (clock::moment(), LogThrottle::default());
         loop {
             names.refresh(look_up);
             let JoinList { addresses, unresolved } = names.list();
@@ -60,7 +60,7 @@ impl JoinNames {
                 tracing::warn!("the name {host} does not resolve; going on with the rest of --join");
                 return names;
             }
-            wait_for(host, &mut complaint);
+            wait_for(host, &mut log_throttle);
         }
     }
 
@@ -108,8 +108,8 @@ fn is_name(endpoint: &Endpoint) -> bool {
     endpoint.host != "localhost" && endpoint.host.parse::<IpAddr>().is_err()
 }
 
-fn wait_for(host: &str, complaint: &mut Complaint) {
-    if complaint.is_due() {
+fn wait_for(host: &str, log_throttle: &mut LogThrottle) {
+    if log_throttle.is_due() {
         tracing::warn!("waiting for the name {host} to resolve; check its spelling if this goes on");
     }
     thread::sleep(RETRY_AFTER);

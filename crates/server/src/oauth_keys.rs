@@ -30,17 +30,17 @@ impl OAuth {
             Some(_) => self.fetch(),
             None => check_url(self.source()),
         };
-        checked.map_err(|why| crate::Error::OAuth(self.complaint(&*why)))?;
+        checked.map_err(|why| crate::Error::OAuth(self.log_throttle(&*why)))?;
         let work = move || {
             let mut last_complaint = None;
             loop {
-                let complaint = self.fetch().err().map(|why| self.complaint(&*why));
-                match &complaint {
-                    _ if complaint == last_complaint => {}
-                    Some(complaint) => tracing::warn!("{complaint}"),
+                let log_throttle = self.fetch().err().map(|why| self.log_throttle(&*why));
+                match &log_throttle {
+                    _ if log_throttle == last_complaint => {}
+                    Some(log_throttle) => tracing::warn!("{log_throttle}"),
                     None => tracing::info!("the keys for tokens have come from {}", self.source()),
                 }
-                last_complaint = complaint;
+                last_complaint = log_throttle;
                 (0..PAUSES_BETWEEN_FETCHES).find(|_| {
                     thread::sleep(PAUSE);
                     self.provider.take_miss() || last_complaint.is_some()
@@ -58,7 +58,7 @@ impl OAuth {
         self.keys.as_deref().filter(|keys| !keys.contains("://"))
     }
 
-    fn complaint(&self, why: &dyn Error) -> String {
+    fn log_throttle(&self, why: &dyn Error) -> String {
         format!("cannot get the keys for tokens from {} ({why})", self.source())
     }
 

@@ -3,7 +3,7 @@
 
 use crate::net::ACCEPTS_A_TURN;
 
-/// Event loops, ports, the metadata, the journal, and files that a job still uses after the folder has let them go.
+/// Event loops, ports, the metadata, the WAL, and files that a job still uses after the folder has let them go.
 const OWN: usize = 64;
 /// What `shoal-http` allows its callers.
 const HTTP: usize = 128;
@@ -11,7 +11,7 @@ const HTTP: usize = 128;
 const MOST_LOG_FILES: usize = 2048;
 const MOST_HANDSHAKES: usize = 4096;
 const MOST_PEER_STRANGERS: usize = 2048;
-/// Clients that have left a lobby, and that the data thread has yet to admit or turn away.
+/// Clients that have left a TLS acceptor, and that the data thread has yet to admit or turn away.
 pub const HANDED_OVER: usize = 32;
 
 /// With the process's limit.
@@ -23,7 +23,7 @@ impl OpenFiles {
         MOST_LOG_FILES.min(self.0 / 8)
     }
 
-    /// Of one lobby.
+    /// Of one TLS acceptor.
     pub fn handshakes(self) -> usize {
         MOST_HANDSHAKES.min(self.0 / 16)
     }
@@ -32,7 +32,7 @@ impl OpenFiles {
         MOST_PEER_STRANGERS.min(self.0 / 32)
     }
 
-    /// What the others leave, and three-quarters at most. With TLS there is a lobby for each client port.
+    /// What the others leave, and three-quarters at most. With TLS there is a TLS acceptor for each client port.
     pub fn clients(self, lobbies: usize) -> usize {
         self.0.saturating_sub(self.set_aside(lobbies)).clamp(self.0 / 32, self.0 / 4 * 3)
     }

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::BrokerId;
-use shoal_metadata::{Broker, Duty, Image, Motion, Standing};
+use shoal_metadata::{Broker, BrokerState, Image, ReassignmentRole, ReplicaState};
 
 /// A partition counts as at most one of `offline`, `read_only` and `short`: the worst that holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +51,8 @@ pub(crate) struct Census {
 impl Census {
     pub fn of(image: &Image) -> Self {
         let nothing_yet = |broker: &Broker| Holdings {
-            works: broker.health.duty.can_store_writes(),
-            full: broker.health.duty == Duty::Full,
+            works: broker.health.broker_state.can_store_writes(),
+            full: broker.health.broker_state == BrokerState::Full,
             ..Holdings::default()
         };
         let mut brokers: FxHashMap<_, _> =
@@ -65,11 +65,11 @@ impl Census {
                 let mut damaged = 0;
                 for replica in &partition.replicas {
                     let holder = brokers.entry(replica.broker).or_default();
-                    let is_sound = holder.works && replica.standing == Standing::Trusted;
+                    let is_sound = holder.works && replica.replica_state == ReplicaState::Trusted;
                     let leads = partition.leader == Some(replica.broker);
                     // A full broker stays in sync on record if it cannot be spared, but stores nothing.
                     sound += usize::from(is_sound && !holder.full);
-                    let is_only_damaged = replica.standing == Standing::Suspect
+                    let is_only_damaged = replica.replica_state == ReplicaState::Suspect
                         && image
                             .broker(replica.broker)
                             .is_some_and(|it| it.unreadable.caught_up.contains(&id));
@@ -78,10 +78,15 @@ impl Census {
                     has_full_leader |= holder.full && leads;
                     holder.copies += 1;
                     holder.leaders += usize::from(leads);
-                    holder.behind += usize::from(!is_sound && replica.motion == Motion::Staying);
+                    holder.behind +=
+                        usize::from(!is_sound && replica.reassignment_role == ReassignmentRole::Staying);
                 }
                 // A copy on its way makes a partition no weaker than it was.
-                let had = partition.replicas.iter().filter(|it| it.motion != Motion::Arriving).count();
+                let had = partition
+                    .replicas
+                    .iter()
+                    .filter(|it| it.reassignment_role != ReassignmentRole::Arriving)
+                    .count();
                 let min_isr = topic.config.min_in_sync_of(partition);
                 if partition.leader.is_none() {
                     counts.offline += 1;

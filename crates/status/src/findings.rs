@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, Duty, Event, EventKind, Image};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image};
 
-use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
+use crate::{BrokerStatus, Counts, Finding, Health, ShownState, Viewpoint};
 
 pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -> (Health, String) {
     let refusing = partitions.offline + partitions.read_only;
@@ -44,7 +44,7 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 
 /// A serious stall of the broker that answers, which the cluster has not acted on.
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
-    let is_demoted = matches!(from.image.duty(from.me), Some(Duty::Demoted(_)));
+    let is_demoted = matches!(from.image.broker_state(from.me), Some(BrokerState::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
 }
 
@@ -52,12 +52,12 @@ fn with_overdue_writes(image: &Image) -> Vec<BrokerId> {
     image.brokers().filter(|broker| broker.is_live() && broker.refusals.overdue).map(Broker::id).collect()
 }
 
-/// A broker that is down may have mended its damage for all we know, and is reported as down.
+/// A broker that is down may have repaired its damage for all we know, and is reported as down.
 fn with_damage(image: &Image) -> Vec<&Broker> {
     image.brokers().filter(|broker| broker.is_live() && broker.unreadable.copies > 0).collect()
 }
 
-/// A mend may take less time than anybody needs to look. This is the last finding, if it is of the day before the newest event.
+/// A repair may take less time than anybody needs to look. This is the last finding, if it is of the day before the newest event.
 fn recent_damage(image: &Image) -> Option<&Event> {
     const DAY_MS: i64 = 86_400_000;
     let since = image.events().next_back()?.unix_ms.saturating_sub(DAY_MS);
@@ -66,7 +66,7 @@ fn recent_damage(image: &Image) -> Option<&Event> {
 
 /// A drained broker is meant to be stopped.
 fn is_ailing(broker: &BrokerStatus) -> bool {
-    broker.state != BrokerState::Up && !(broker.draining && broker.copies == 0)
+    broker.state != ShownState::Up && !(broker.draining && broker.copies == 0)
 }
 
 fn share(some: usize, Counts { total, .. }: Counts) -> String {
@@ -211,9 +211,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     let wait = from.image.settings().rebuild_after.as_secs();
     let mut demoted = BTreeMap::<_, Vec<_>>::new();
     for broker in from.image.brokers() {
-        let work = match broker.health.duty {
-            Duty::Demoted(work) => work.in_words(),
-            Duty::Slow(_) => "answering its peers",
+        let work = match broker.health.broker_state {
+            BrokerState::Demoted(work) => work.in_words(),
+            BrokerState::Slow(_) => "answering its peers",
             _ => continue,
         };
         demoted.entry(work).or_default().push(broker.id());
@@ -228,7 +228,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         );
     }
     for broker in from.image.brokers() {
-        if let Some(lag) = broker.health.duty.lag() {
+        if let Some(lag) = broker.health.broker_state.lag() {
             found(
                 format!("broker {} lags: {lag}", broker.id()),
                 "Writes do not wait for it where two other copies are in sync, so they have one copy less to spare.",
@@ -241,7 +241,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Failover goes on, and they resume within 5 minutes. `shoal events` shows what spent it. On noisy machines, raise slow.broker.wait.ms.",
         );
     }
-    if let Some(who) = subject(brokers, |broker| broker.state == BrokerState::Up && broker.hold_down_s > 0) {
+    if let Some(who) = subject(brokers, |broker| broker.state == ShownState::Up && broker.hold_down_s > 0) {
         found(
             format!("{who} held down after a lapse"),
             "It holds its copies, and gets leaderships and new work once it has served for a while. A restart ends that wait.",
@@ -255,14 +255,14 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         _ => "A copy cannot catch up while its partition has no leader.",
     };
     for (state, what, advice) in [
-        (BrokerState::Dead, "dead", come_back.as_str()),
-        (BrokerState::Stopped, "stopped", &come_back),
+        (ShownState::Dead, "dead", come_back.as_str()),
+        (ShownState::Stopped, "stopped", &come_back),
         (
-            BrokerState::Full,
+            ShownState::Full,
             "out of disk space",
             "Free some space or shorten retention; service resumes by itself.",
         ),
-        (BrokerState::CatchingUp, "catching up", catch_up),
+        (ShownState::CatchingUp, "catching up", catch_up),
     ] {
         if let Some(who) = subject(brokers, |broker| broker.state == state && is_ailing(broker)) {
             found(format!("{who} {what}"), advice);
@@ -351,8 +351,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
 /// Those that are fenced, if a bare majority remains and has no anchors with which to survive a crash.
 fn voters_that_may_only_be_cut_off(from: Viewpoint<'_>) -> Option<Vec<BrokerId>> {
     let voters = || from.quorum.voters.iter().map(|voter| voter.id);
-    let is_fenced =
-        |id: &BrokerId| from.image.broker(*id).is_some_and(|broker| broker.health.duty == Duty::Fenced);
+    let is_fenced = |id: &BrokerId| {
+        from.image.broker(*id).is_some_and(|broker| broker.health.broker_state == BrokerState::Fenced)
+    };
     let (live, fenced) =
         (voters().filter(|id| from.image.is_live(*id)), Vec::from_iter(voters().filter(is_fenced)));
     let is_bare_majority = live.count() == voters().count() / 2 + 1;

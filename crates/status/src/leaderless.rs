@@ -56,12 +56,17 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
         let up = words::brokers(&up);
         // The decisions that a take-over has lost may have dropped any member. Each that was found dead since has ended an epoch.
         let lately = LeaderEpoch(partition.epoch.0.saturating_sub(partition.replicas.len() as i32 + 1));
-        Some(match image.lineage(id).is_some_and(|lineage| lineage.has_take_over_after(Some(lately))) {
-            true => format!(
-                "every write acknowledged since {up} last was in sync, which the take-over has left unknown{spare}"
-            ),
-            false => format!("any acknowledged write that the disk of {up} has forgotten{spare}"),
-        })
+        Some(
+            match image
+                .election_history(id)
+                .is_some_and(|election_history| election_history.has_take_over_after(Some(lately)))
+            {
+                true => format!(
+                    "every write acknowledged since {up} last was in sync, which the take-over has left unknown{spare}"
+                ),
+                false => format!("any acknowledged write that the disk of {up} has forgotten{spare}"),
+            },
+        )
     } else if !behind.is_empty() {
         Some(format!(
             "every write acknowledged since {} fell out of sync, and all before that too if the copy there is new or on a new disk",
@@ -77,7 +82,7 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
 #[cfg(test)]
 mod tests {
     use shoal_base::TopicId;
-    use shoal_metadata::{Delta, Endpoint, Lineage, Record, Registration};
+    use shoal_metadata::{Delta, ElectionHistory, Endpoint, Record, Registration};
 
     use super::*;
 
@@ -94,8 +99,8 @@ mod tests {
             disk: None,
             floating_ip: None,
         };
-        let mut lineage = Lineage::default();
-        lineage.add_take_over(LeaderEpoch(9));
+        let mut election_history = ElectionHistory::default();
+        election_history.add_take_over(LeaderEpoch(9));
         let mut image = Image::default();
         let mut risk_after = |record| {
             image.apply(record, &mut Delta::default());
@@ -103,7 +108,7 @@ mod tests {
         };
         risk_after(Record::TopicCreated { id: id.topic, uuid: Default::default(), name: "t".into() });
         assert!(risk_after(Record::BrokerRegistered(registration.into())).contains("has forgotten"));
-        let risk = risk_after(Record::LineageChanged(id, lineage.into()));
+        let risk = risk_after(Record::ElectionHistoryChanged(id, election_history.into()));
         assert!(risk.starts_with("every write acknowledged since broker 1 last was in sync"), "{risk}");
     }
 }

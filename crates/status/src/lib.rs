@@ -17,5 +17,5 @@ pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use question::{Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling};
-pub use status::{BrokerState, BrokerStatus, Finding, Happening, Health, Status, Viewpoint};
+pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
 pub use traffic::{Meter, Second, Traffic, Waits};

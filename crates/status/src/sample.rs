@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::{Image, QuorumStatus, QuotaKey};
 
-use crate::{BrokerState, Status, Traffic, Viewpoint};
+use crate::{ShownState, Status, Traffic, Viewpoint};
 
 /// A leader keeps a follower that it has dropped for slowness out for up to 16 s.
 const TIME_TO_REJOIN: Duration = Duration::from_secs(20);
@@ -56,7 +56,7 @@ pub struct Load {
     /// Batches that were refused because they may have been an evicted producer's retries.
     pub refused_after_eviction: u64,
     /// It leads a partition that has long acknowledged no write, because all are overdue.
-    pub has_long_drought: bool,
+    pub has_long_write_stall: bool,
     pub modes: Modes,
     pub shedding: Shedding,
     pub busiest: Option<Busiest>,
@@ -133,7 +133,7 @@ pub struct Modes {
     pub congested_turns: u64,
     /// How often the data thread gave socket work to another thread.
     pub socket_jobs: u64,
-    /// Of batches that were large enough to stay where the journal put them.
+    /// Of batches that were large enough to stay where the WAL put them.
     pub bytes_written_once: u64,
     /// Of the segments that its logs have adopted from their leaders.
     pub bytes_transferred: u64,
@@ -153,8 +153,8 @@ impl Sample {
         // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
         // Nor is it less ready for having got better.
         let is_rejoining =
-            me.state == BrokerState::CatchingUp && self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN);
-        (me.state != BrokerState::Up && me.lag_ms.is_none() && !is_rejoining)
+            me.state == ShownState::CatchingUp && self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN);
+        (me.state != ShownState::Up && me.lag_ms.is_none() && !is_rejoining)
             .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
     }
 

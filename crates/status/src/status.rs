@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Stall, Version, Versions};
-use shoal_metadata::{Absence, ClockState, Duty, Image, QuorumStatus};
+use shoal_metadata::{Absence, BrokerState, ClockState, Image, QuorumStatus};
 
 use crate::census::Census;
 use crate::{Counts, Losses, TopicSummary, findings};
@@ -78,7 +78,7 @@ pub struct BrokerStatus {
     pub id: i32,
     pub rack: String,
     pub address: String,
-    pub state: BrokerState,
+    pub state: ShownState,
     pub draining: bool,
     pub leaders: usize,
     pub copies: usize,
@@ -112,7 +112,7 @@ pub struct BrokerStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum BrokerState {
+pub enum ShownState {
     Up,
     CatchingUp,
     /// It answers later than its peers, so writes do not wait for it as a follower. It still leads.
@@ -125,7 +125,7 @@ pub enum BrokerState {
     Dead,
 }
 
-impl BrokerState {
+impl ShownState {
     pub const ALL: [Self; 7] =
         [Self::Up, Self::CatchingUp, Self::Lagging, Self::Full, Self::Demoted, Self::Stopped, Self::Dead];
 
@@ -183,14 +183,14 @@ impl Status {
                     true => format!("[{}]:{}", endpoint.host, endpoint.port),
                     false => format!("{}:{}", endpoint.host, endpoint.port),
                 },
-                state: match broker.health.duty {
-                    Duty::Lagging(_) => BrokerState::Lagging,
-                    Duty::Serving if held.behind > 0 => BrokerState::CatchingUp,
-                    Duty::Serving => BrokerState::Up,
-                    Duty::Full => BrokerState::Full,
-                    Duty::Demoted(_) | Duty::Slow(_) => BrokerState::Demoted,
-                    Duty::Stopped => BrokerState::Stopped,
-                    Duty::Fenced => BrokerState::Dead,
+                state: match broker.health.broker_state {
+                    BrokerState::Lagging(_) => ShownState::Lagging,
+                    BrokerState::Serving if held.behind > 0 => ShownState::CatchingUp,
+                    BrokerState::Serving => ShownState::Up,
+                    BrokerState::Full => ShownState::Full,
+                    BrokerState::Demoted(_) | BrokerState::Slow(_) => ShownState::Demoted,
+                    BrokerState::Stopped => ShownState::Stopped,
+                    BrokerState::Fenced => ShownState::Dead,
                 },
                 draining: broker.draining,
                 leaders: held.leaders,
@@ -203,7 +203,7 @@ impl Status {
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
                 address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
                 hook_fails: broker.hook_fails && broker.is_live(),
-                lag_ms: broker.health.duty.lag().map(|lag| lag.took.as_millis() as u64),
+                lag_ms: broker.health.broker_state.lag().map(|lag| lag.took.as_millis() as u64),
                 cause: Some(broker.health.cause.clone()).filter(|cause| !cause.is_empty()),
                 since_unix_ms: broker.health.since_unix_ms,
                 lapses: broker.health.lapses,

@@ -33,7 +33,7 @@ fn main() -> std::io::Result<()> {
 
     let (report, reports) = mpsc::channel();
     thread::scope(|scope| {
-        let lanes = [Lane::Journal, Lane::Background, Lane::Read].map(|lane| {
+        let lanes = [Lane::Wal, Lane::Background, Lane::Read].map(|lane| {
             let ((submit, jobs), report) = (mpsc::channel::<Job>(), report.clone());
             scope.spawn(move || {
                 let count = jobs.iter().map_while(|job| report.send(job.run(disk)).ok()).count();
@@ -51,7 +51,7 @@ fn main() -> std::io::Result<()> {
             let elapsed = began.elapsed();
             let now = Now { at: Moment::START + elapsed, unix_ms: elapsed.as_millis() as i64 };
             done.into_iter().chain(reports.try_iter()).for_each(|done| store.handle_done(now, done));
-            while let Some((_, due)) = unsynced.pop_front_if(|(ticket, _)| *ticket <= store.synced()) {
+            while let Some((_, due)) = unsynced.pop_front_if(|(lsn, _)| *lsn <= store.synced()) {
                 waits.push(elapsed - due);
             }
             while sent < rate * seconds && due(sent) <= elapsed && !store.health(now).congested {

@@ -3,7 +3,7 @@
 //! It goes out in short rounds, one at a time, so that a checkpoint's many syncs never keep batches
 //! waiting in memory for long. A round that finds no room comes back, and goes on where it stopped.
 //!
-//! No step can be skipped, since a checkpoint would then free the journal that has the only copy of its batches. So one
+//! No step can be skipped, since a checkpoint would then free the WAL that has the only copy of its batches. So one
 //! that the disk goes on refusing for another reason is a failed write. The next start puts those batches in new files.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -17,10 +17,10 @@ use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::checkpoint::{self, Checkpoint};
-use crate::journal::Wipe;
 use crate::memo::Memo;
 use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
 use crate::trouble::Trouble;
+use crate::wal::Wipe;
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);

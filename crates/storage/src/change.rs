@@ -1,4 +1,4 @@
-//! What the journal records. A live store and a recovering one apply the very same changes.
+//! What the WAL records. A live store and a recovering one apply the very same changes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
@@ -69,7 +69,7 @@ impl Change {
     }
 }
 
-/// A batch inside the journal or a checkpoint.
+/// A batch inside the WAL or a checkpoint.
 #[derive(Clone, Debug)]
 pub(crate) struct Stored(pub Batch);
 

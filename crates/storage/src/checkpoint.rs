@@ -1,4 +1,4 @@
-//! The state of every log at one place in the journal.
+//! The state of every log at one place in the WAL.
 //!
 //! It is kept twice. The copies are overwritten one after the other, so a power cut can tear only one,
 //! and a flipped bit costs nothing.
@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
-use crate::journal::Mark;
 use crate::log::{Provenance, SavedLog};
 use crate::lost;
 use crate::trouble::{OtherVersion, Trouble};
+use crate::wal::Mark;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
 const FORMAT: u8 = 6;
@@ -41,7 +41,7 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// What a store with no checkpoint starts from. Its journal is short, and so bounds its producers.
+    /// What a store with no checkpoint starts from. Its WAL is short, and so bounds its producers.
     pub const NONE: Self = Self {
         number: 0,
         replay_from: Mark::FIRST,

@@ -3,13 +3,13 @@
 use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, journal, mend, probe, reads, set_aside, transfer};
+use crate::{background, compaction, probe, reads, repair, set_aside, transfer, wal};
 
-/// Lanes run side by side, so that a journal write never queues behind other work.
+/// Lanes run side by side, so that a WAL write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// In order, one at a time.
-    Journal,
+    Wal,
     /// In order, one at a time.
     Background,
     /// In any order.
@@ -25,10 +25,10 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    Journal(Box<journal::Write>),
+    Wal(Box<wal::Write>),
     Background(Box<background::Round>),
     Compaction(Box<compaction::Pass>),
-    Mend(Box<mend::Slice>),
+    Repair(Box<repair::Slice>),
     Probe(probe::Probe),
     Read(Box<reads::Load>),
     Replace(Box<crate::replace::Step>),
@@ -43,10 +43,10 @@ pub struct Done(pub(crate) Job);
 impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
-            Work::Journal(_) => Lane::Journal,
+            Work::Wal(_) => Lane::Wal,
             Work::Background(_)
             | Work::Compaction(_)
-            | Work::Mend(_)
+            | Work::Repair(_)
             | Work::Replace(_)
             | Work::SetAside(_)
             | Work::Probe(_) => Lane::Background,
@@ -58,10 +58,10 @@ impl Job {
     /// Blocks.
     pub fn run(mut self, disk: &dyn Disk) -> Done {
         match &mut self.work {
-            Work::Journal(write) => write.run(disk),
+            Work::Wal(write) => write.run(disk),
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
-            Work::Mend(slice) => slice.run(disk),
+            Work::Repair(slice) => slice.run(disk),
             Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
             Work::Replace(step) => step.run(disk),

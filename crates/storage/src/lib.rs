@@ -1,18 +1,18 @@
 //! Many partition logs that share one sync.
 //!
-//! A change takes effect in memory and enters the *journal*, a write-ahead log whose one sync commits
+//! A change takes effect in memory and enters the *WAL*, a write-ahead log whose one sync commits
 //! every partition. Batches wait in their log's *tail*, which also serves followers and tailing readers,
 //! until there are enough to be worth writing to a *segment*. Now and then a *checkpoint* syncs the
-//! segments and records the state of every log, which frees the journal before it for reuse. When
-//! large batches come fast, their part of the journal is kept as *shared files*, and segments point into it.
+//! segments and records the state of every log, which frees the WAL before it for reuse. When
+//! large batches come fast, their part of the WAL is kept as *shared files*, and segments point into it.
 //!
-//! Recovery is the last checkpoint plus a prefix of the journal. That is always a state that the store
+//! Recovery is the last checkpoint plus a prefix of the WAL. That is always a state that the store
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
 //! truncation hides their end and starts another.
 //!
 //! A log that is far behind another is continued by a *transfer*, whose batches go straight to segments.
 //!
-//! Offsets that cannot be read are *damaged*. All others are served, and the segment is *mended* with a peer's batches.
+//! Offsets that cannot be read are *damaged*. All others are served, and the segment is *repaired* with a peer's batches.
 //!
 //! Records that must leave their log, but may exist nowhere else, are first *set aside* in a file of their own.
 //!
@@ -25,32 +25,32 @@ mod checkpoint;
 mod compaction;
 mod identity;
 mod job;
-mod journal;
 mod limits;
 mod log;
 pub mod lost;
 mod memo;
-mod mend;
 mod probe;
 mod reads;
+mod repair;
 mod replace;
 mod segment;
 mod set_aside;
 mod store;
 mod transfer;
 mod trouble;
+mod wal;
 
 pub use identity::Identity;
 pub use job::{Done, Job, Lane};
-pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{
     Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, Log, Original, Parting, PastProducers,
     Provenance, Reign, SequenceCheck,
 };
-pub use mend::Patch;
 pub use reads::Reader;
+pub use repair::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, Pick, PlannedRange, ProducerUsage, Query, Span, Store, Unfitting};
 pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;
+pub use wal::Lsn;

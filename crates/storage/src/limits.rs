@@ -17,13 +17,13 @@ pub struct Limits {
     pub(crate) linger: Duration,
     /// Memory waiting for the disk, beyond which writers are held back.
     pub(crate) backlog: u64,
-    /// The most that a short journal file grows at once, and an eighth of that for a long one. The write that needs the room waits for it.
-    pub(crate) journal_growth: u64,
-    /// A journal this long gets a checkpoint at once, so this bounds the time that recovery takes.
-    pub(crate) long_journal: u64,
-    /// A journal shorter than this is not worth a checkpoint.
-    pub(crate) short_journal: u64,
-    /// How long a journal between the two waits for one.
+    /// The most that a short WAL file grows at once, and an eighth of that for a long one. The write that needs the room waits for it.
+    pub(crate) wal_growth: u64,
+    /// A WAL this long gets a checkpoint at once, so this bounds the time that recovery takes.
+    pub(crate) long_wal: u64,
+    /// A WAL shorter than this is not worth a checkpoint.
+    pub(crate) short_wal: u64,
+    /// How long a WAL between the two waits for one.
     pub(crate) checkpoint_delay: Duration,
     /// The shortest tails ride in the checkpoint, up to this in all, so quiet logs need no file or sync.
     pub(crate) carried: u64,
@@ -64,9 +64,9 @@ impl Default for Limits {
             loaded: 16 * MB,
             linger: Duration::from_secs(2),
             backlog: 64 * MB,
-            journal_growth: 128 * KB,
-            long_journal: 256 * MB,
-            short_journal: MB,
+            wal_growth: 128 * KB,
+            long_wal: 256 * MB,
+            short_wal: MB,
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
             large_batch: 2 * KB,
@@ -96,9 +96,9 @@ impl Limits {
             loaded: 16 * KB,
             linger: Duration::from_secs(1),
             backlog: MB,
-            journal_growth: 16 * KB,
-            long_journal: 64 * KB,
-            short_journal: 16 * KB,
+            wal_growth: 16 * KB,
+            long_wal: 64 * KB,
+            short_wal: 16 * KB,
             checkpoint_delay: Duration::from_secs(2),
             carried: 512,
             large_batch: 200,
@@ -126,8 +126,8 @@ impl Limits {
             &mut limits.unflushed,
             &mut limits.cached,
             &mut limits.loaded,
-            &mut limits.journal_growth,
-            &mut limits.long_journal,
+            &mut limits.wal_growth,
+            &mut limits.long_wal,
             &mut limits.carried,
             &mut limits.large_batch,
             &mut limits.large_frame,

@@ -9,12 +9,12 @@ use std::ops::Range;
 use shoal_base::{Batch, PartitionId};
 use shoal_disk::{Disk, File, Reserve, is_full};
 
-use crate::journal;
 use crate::segment::blames_the_file;
 use crate::set_aside::PARTIAL;
+use crate::wal;
 
 pub const ENDING: &str = ".lost";
-/// Stands for the blocks of the journal that lay behind a damaged or missing frame.
+/// Stands for the blocks of the WAL that lay behind a damaged or missing frame.
 pub(crate) const FRAMES: &str = "journal-frames";
 pub(crate) const TORN_FRAME: &str = "journal-torn.lost";
 const BYTES_A_STEP: u64 = 1 << 20;
@@ -91,10 +91,10 @@ impl<'a> LostFile<'a> {
 }
 
 /// The sound batches in the bytes of a file with this name. A batch
-/// comes with its log if it lay in a whole frame of the journal.
+/// comes with its log if it lay in a whole frame of the WAL.
 pub fn records_in(name: &str, bytes: &[u8]) -> Vec<(Option<PartitionId>, Batch)> {
     let unplaced = |bytes: &[u8]| Vec::from_iter(batches_among(bytes).into_iter().map(|batch| (None, batch)));
-    if name.starts_with("journal") { journal::salvage(bytes, unplaced) } else { unplaced(bytes) }
+    if name.starts_with("journal") { wal::salvage(bytes, unplaced) } else { unplaced(bytes) }
 }
 
 /// A batch has a checksum of its own, so it can be told from whatever lies around it.

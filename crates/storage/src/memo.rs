@@ -23,7 +23,7 @@ struct Note<Line> {
     frames: u64,
 }
 
-/// The journal and the checkpoints share it. Until a run has begun, it notes nothing.
+/// The WAL and the checkpoints share it. Until a run has begun, it notes nothing.
 #[derive(Clone, Default)]
 pub(crate) struct Memo(Option<(Incarnation, Arc<Mutex<u64>>)>);
 

@@ -9,7 +9,7 @@ use shoal_disk::Disk;
 use shoal_records::Records;
 
 use crate::log::{Compacted, Provenance};
-use crate::mend::Patch;
+use crate::repair::Patch;
 use crate::segment::{FileId, Flaw, Scan, ScanError, Segment, keep_bytes};
 use crate::set_aside::SetAsideFile;
 use crate::trouble::Trouble;

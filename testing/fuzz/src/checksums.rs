@@ -25,7 +25,7 @@ impl Wrapping {
     pub fn of(file: &str) -> Self {
         match file {
             "identity" | "log" => Self { unwrap: metadata_frames, wrap: metadata_frame },
-            _ if file.starts_with("journal") => Self { unwrap: journal_frames, wrap: journal_frame },
+            _ if file.starts_with("journal") => Self { unwrap: wal_frames, wrap: wal_frame },
             _ if file.starts_with("checkpoint") => Self { unwrap: checkpoint_body, wrap: checkpoint },
             _ => Self::NONE,
         }
@@ -66,7 +66,7 @@ fn metadata_frame(Piece { payload, label }: &Piece, file: &mut Vec<u8>) {
     file.extend([&fields[..], &crc32c(&fields).to_le_bytes(), payload].concat());
 }
 
-fn journal_frames(file: &[u8]) -> Vec<Piece> {
+fn wal_frames(file: &[u8]) -> Vec<Piece> {
     let blocks: Vec<_> = file.chunks(BLOCK).filter(|block| word(block, 0) > 0).collect();
     let join = |blocks: &[&[u8]]| Piece {
         payload: blocks.iter().flat_map(|block| &block[16..]).take(word(blocks[0], 8)).copied().collect(),
@@ -75,7 +75,7 @@ fn journal_frames(file: &[u8]) -> Vec<Piece> {
     blocks.chunk_by(|one, next| one[..16] == next[..16]).map(join).collect()
 }
 
-fn journal_frame(Piece { payload, label }: &Piece, file: &mut Vec<u8>) {
+fn wal_frame(Piece { payload, label }: &Piece, file: &mut Vec<u8>) {
     for part in payload.chunks(BLOCK - 16) {
         file.extend(label.to_le_bytes());
         file.extend([payload.len() as u32, crc32c(payload)].map(u32::to_le_bytes).as_flattened());

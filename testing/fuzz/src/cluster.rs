@@ -153,7 +153,7 @@ impl<'a> Cluster<'a> {
         self.tell_data(broker, DataInput::ClientConnected(connection, address_of(99).into()));
         self.deliver();
         // As the scheduler does.
-        while request.awaits_echo() {
+        while request.awaits_read_index() {
             let delay = self.brokers[broker].as_mut()?.data.delay(self.now.at, connection, &request);
             if delay.is_zero() {
                 break;

@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, Disks, empty_disks};
 use crate::edits::Edits;
 use crate::requests::{BY_NAME, TOPICS, WRITTEN_AT, create, encode, fetch, find_time, produce};
 
-/// In each topic: enough for segments, an index and a checkpoint, with some left in the journal.
+/// In each topic: enough for segments, an index and a checkpoint, with some left in the WAL.
 pub const RECORDS: i32 = 22;
 
 pub fn metadata(input: &[u8]) {

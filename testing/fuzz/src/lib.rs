@@ -10,12 +10,12 @@
 mod checksums;
 mod cluster;
 mod cost;
-mod doorway;
 mod edits;
 mod files;
 mod kafka;
 mod large;
 mod lies;
+mod peer_acceptor;
 mod peers;
 mod requests;
 
@@ -48,7 +48,7 @@ const STORY: Option<Cost> = Some(Cost { cpu: Duration::from_secs(5), memory: 32 
 pub const TARGETS: &[Target] = &[
     Target { name: "kafka", run: kafka::run, limit: None, seeds: kafka::seeds },
     Target { name: "large-requests", run: large::run, limit: None, seeds: large::seeds },
-    Target { name: "doorway", run: doorway::run, limit: STORY, seeds: edits::seeds },
+    Target { name: "doorway", run: peer_acceptor::run, limit: STORY, seeds: edits::seeds },
     Target { name: "gossip", run: peers::gossip, limit: STORY, seeds: edits::seeds },
     Target { name: "control", run: peers::control, limit: STORY, seeds: edits::seeds },
     Target { name: "replication", run: peers::replication, limit: STORY, seeds: edits::seeds },

@@ -20,8 +20,8 @@ pub enum Rule {
     LeadersCheckThemselves,
     /// So does one that hears of a skip.
     SkipsBeginAGeneration,
-    /// And one that is mended from another generation.
-    MendsBeginAGeneration,
+    /// And one that is repaired from another generation.
+    RepairsBeginAGeneration,
     /// A generation is named by who began it, and not by how much has been given up.
     NamesAreUnique,
     /// Readers get past a skip only once all in-sync copies are of the leader's generation.
@@ -39,7 +39,7 @@ pub struct Generations {
     pub failovers: u8,
     pub overrides: u8,
     pub skips: u8,
-    pub mends: u8,
+    pub repairs: u8,
     pub without: Option<Rule>,
 }
 
@@ -87,7 +87,7 @@ pub struct State {
     writes: u8,
     failovers: u8,
     overrides: u8,
-    mends: u8,
+    repairs: u8,
 }
 
 impl State {
@@ -109,7 +109,7 @@ pub enum Step {
     Force(usize),
     Skip { offset: usize },
     Fill,
-    Mend { offset: usize, from: usize },
+    Repair { offset: usize, from: usize },
 }
 
 impl Generations {
@@ -138,10 +138,10 @@ impl Generations {
         // A copy of the leader's own generation is asked first.
         let is_alone = state.logs.iter().filter(|it| it.is_in_sync).count() == 1;
         if log.is_in_session
-            && state.mends < self.mends
+            && state.repairs < self.repairs
             && (is_current || is_alone || state.are_readers_stopped)
         {
-            steps.extend((0..log.end).map(|offset| Step::Mend { offset, from: at }));
+            steps.extend((0..log.end).map(|offset| Step::Repair { offset, from: at }));
         }
     }
 
@@ -261,13 +261,13 @@ impl Model for Generations {
                 (state.skip, state.are_readers_stopped) = (Some((offset, leader.epochs[offset])), true);
             }
             Step::Fill => state.are_readers_stopped = false,
-            Step::Mend { offset, from } => {
+            Step::Repair { offset, from } => {
                 let (log, source) = (&mut state.logs[before.leader], &before.logs[from]);
                 self.copy(log, source, offset);
-                if source.generation != leader.generation && self.keeps(Rule::MendsBeginAGeneration) {
+                if source.generation != leader.generation && self.keeps(Rule::RepairsBeginAGeneration) {
                     log.outdate();
                 }
-                state.mends += 1;
+                state.repairs += 1;
             }
         }
         self.review_leader(&mut state);

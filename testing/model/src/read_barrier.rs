@@ -24,13 +24,13 @@ pub enum Rule {
     /// A later epoch that a peer has named is remembered, since the broker may yet come to lead in an earlier one.
     LaterEpochsAreKept,
     /// The controller's answer counts only once the image has reached its index.
-    ImageMustReachTheEcho,
+    ImageMustReachTheReadIndex,
     OnlyInSyncReplicasServe,
     OnlyCommittedRecordsAreServed,
     /// A replica that holds more than it knows to be committed tells no end.
     UncommittedRecordsHideTheEnd,
-    /// For an end, the echo needs one peer's answer beside it.
-    EchoNeedsAPeer,
+    /// For an end, the read index needs one peer's answer beside it.
+    ReadIndexNeedsAPeer,
     /// For an end, a leader counts only followers whose logs it has found to be prefixes of its own.
     LogsAreCompared,
 }
@@ -97,7 +97,7 @@ pub struct State {
     is_told: bool,
     is_reverted: bool,
     reader: Option<u8>,
-    echo: Option<u8>,
+    read_index: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,7 +113,7 @@ pub enum Step {
     TellClient(usize),
     Read(usize),
     Answer(usize),
-    Echo,
+    ReadIndex,
 }
 
 impl State {
@@ -169,13 +169,13 @@ impl ReadBarrier {
     fn past_the_barrier(&self, state: &State, is_for_an_end: bool) -> Option<Replica> {
         let me = usize::from(state.reader?);
         let (image, own) = (state.image(me), state.replicas[me]);
-        let is_echoed =
-            state.echo.is_some_and(|it| it <= own.index || !self.has(Rule::ImageMustReachTheEcho));
+        let has_read_index =
+            state.read_index.is_some_and(|it| it <= own.index || !self.has(Rule::ImageMustReachTheReadIndex));
         let may_serve = image.is_in_sync(me) || !self.has(Rule::OnlyInSyncReplicasServe);
-        // Without a revert a peer may be down, and the echo is then enough.
-        let is_seconded = !(is_for_an_end && state.is_reverted && self.has(Rule::EchoNeedsAPeer))
+        // Without a revert a peer may be down, and the read index is then enough.
+        let is_seconded = !(is_for_an_end && state.is_reverted && self.has(Rule::ReadIndexNeedsAPeer))
             || (0..BROKERS).any(|peer| image.is_in_sync(peer) && self.counts_for_an_end(state, me, peer));
-        (may_serve && (is_echoed && is_seconded || self.do_peers_agree(state, me, is_for_an_end)))
+        (may_serve && (has_read_index && is_seconded || self.do_peers_agree(state, me, is_for_an_end)))
             .then_some(own)
     }
 
@@ -246,7 +246,7 @@ impl Model for ReadBarrier {
         };
         let common = [Step::Apply, Step::Propose, Step::TellClient, Step::Read, Step::Answer];
         steps.extend(of_event.iter().chain(&common).flat_map(|step| (0..BROKERS).map(step)));
-        steps.push(Step::Echo);
+        steps.push(Step::ReadIndex);
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
@@ -305,7 +305,9 @@ impl Model for ReadBarrier {
                 let epoch = if is_kept { epoch(me) } else { 0 };
                 state.replicas[me].answer.get_or_insert(Answer { index, epoch, has_proposed });
             }
-            Step::Echo if before.reader.is_some() => _ = state.echo.get_or_insert(before.log.len() as u8 - 1),
+            Step::ReadIndex if before.reader.is_some() => {
+                _ = state.read_index.get_or_insert(before.log.len() as u8 - 1)
+            }
             _ => return None,
         }
         (state != *before).then_some(state)

@@ -70,7 +70,7 @@ needs! {
     a_restored_disk_would_pass_for_the_second_copy: PairsAreWithARun, ROLLBACK;
     a_copy_that_was_cut_would_pass_for_the_second: VoidPairsAreNotPinned, RENEWAL;
     a_member_would_lack_what_is_served: PinDropsTheRest, FAILOVER;
-    an_overhang_that_was_cut_would_pass_for_the_second_copy: RenewalVoidsPairs, RENEWAL;
+    an_uncommitted_tail_that_was_cut_would_pass_for_the_second_copy: RenewalVoidsPairs, RENEWAL;
     a_removed_log_would_pass_for_the_second_copy: RemovalVoidsPairs, MOVE;
     a_pair_that_nobody_has_spared_would_be_pinned: MakingWayVoidsPairs, RENEWAL;
     a_damaged_log_would_pass_for_the_second_copy: DamageVoidsPairs, DAMAGE;

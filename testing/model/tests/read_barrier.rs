@@ -26,11 +26,11 @@ needs! {
     a_proposed_replica_may_lead_already: ProposedMustAnswer, DELETION;
     followers_must_know_that: FollowersHearOfProposals, DELETION;
     a_follower_can_come_to_lead_in_an_epoch_that_is_over: LaterEpochsAreKept, DELETION;
-    an_echo_can_overtake_the_metadata: ImageMustReachTheEcho, DELETION;
+    a_read_index_can_overtake_the_metadata: ImageMustReachTheReadIndex, DELETION;
     a_replica_that_is_out_of_sync_misses_deletions: OnlyInSyncReplicasServe, DELETION;
     it_misses_writes_too: OnlyInSyncReplicasServe, WRITE;
     a_record_that_is_only_held_can_vanish: OnlyCommittedRecordsAreServed, WRITE;
     a_followers_high_watermark_is_no_end: UncommittedRecordsHideTheEnd, WRITE;
-    the_controller_knows_of_no_revert: EchoNeedsAPeer, REVERTED;
+    the_controller_knows_of_no_revert: ReadIndexNeedsAPeer, REVERTED;
     nor_does_a_follower_by_its_metadata: LogsAreCompared, REVERTED;
 }

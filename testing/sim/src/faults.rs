@@ -137,7 +137,7 @@ impl Sim {
         self.cut(brokers, &self.all_but(brokers));
     }
 
-    pub fn mend(&self, one: &[BrokerId], other: &[BrokerId]) {
+    pub fn repair(&self, one: &[BrokerId], other: &[BrokerId]) {
         info!("* mended between {} and {}", names(one), names(other));
         self.set_cut(one, other, None);
         self.set_cut(other, one, None);
@@ -175,7 +175,7 @@ impl Sim {
         self.world().machine_mut(broker).metadata_lag = lag;
     }
 
-    /// For the jobs that the broker begins from now on. `None` mends its hook.
+    /// For the jobs that the broker begins from now on. `None` repairs its hook.
     pub fn set_hook_fault(&self, broker: BrokerId, fault: Option<HookFault>) {
         if std::mem::replace(&mut self.world().addresses.host_mut(broker).fault, fault) != fault {
             info!("* b{broker}'s hook has the fault {fault:?}");

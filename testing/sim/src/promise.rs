@@ -35,7 +35,7 @@ pub(crate) enum Promise {
     /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address
     /// has one holder: its owner, or an heir while the owner is down.
     Addresses,
-    /// Once the faults end, the cluster mends itself and takes writes.
+    /// Once the faults end, the cluster repairs itself and takes writes.
     Progress,
     /// A broker starts, and neither spins nor exits unasked.
     Survival,

@@ -158,7 +158,7 @@ impl Sim {
         self.load_of(broker).traffic
     }
 
-    /// As of its last checkup.
+    /// As of its last health check.
     pub fn load_of(&self, broker: BrokerId) -> shoal_node::Load {
         let world = self.world();
         let process = world.process(broker).expect("the broker runs");

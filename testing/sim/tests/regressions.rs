@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Standing};
+use shoal_metadata::{BrokerState, ReplicaState};
 use shoal_sim::{
     Bookmark, Drive, Floating, Group, HANG, HookFault, JobKind, Protocol, Setup, Sim, TopicPartition,
     Trouble, Way, ms, script, script_from_nothing, secs,
@@ -14,8 +14,8 @@ const A: BrokerId = BrokerId(0);
 const B: BrokerId = BrokerId(1);
 const C: BrokerId = BrokerId(2);
 
-fn standing(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Option<Standing> {
-    Some(sim.state_of(partition)?.replica(broker)?.standing)
+fn replica_state(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Option<ReplicaState> {
+    Some(sim.state_of(partition)?.replica(broker)?.replica_state)
 }
 
 fn files_ending(sim: &Sim, broker: BrokerId, ending: &str) -> Vec<(String, u64)> {
@@ -131,7 +131,8 @@ fn a_damaged_leader_yields_to_a_suspect_that_it_cannot_feed() {
         sim.flip_bit(A, Drive::Logs, &segment, 8 * (size - 1));
         sim.heal();
         sim.expect(secs(15), "A wins by its longer log", || {
-            standing(sim, &partition, B) == Some(Standing::Suspect) && sim.leader_of(&partition) == Some(A)
+            replica_state(sim, &partition, B) == Some(ReplicaState::Suspect)
+                && sim.leader_of(&partition) == Some(A)
         })
         .await;
         sim.expect(secs(15), "B takes over", || sim.leader_of(&partition) == Some(B)).await;
@@ -140,7 +141,7 @@ fn a_damaged_leader_yields_to_a_suspect_that_it_cannot_feed() {
 }
 
 #[test]
-fn a_journal_overwrite_that_finds_no_room_waits_for_some() {
+fn a_wal_overwrite_that_finds_no_room_waits_for_some() {
     script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
         let partition = sim.create_partition("t", &[A, B, C]).await;
         let mut producer = sim.producer(&partition).await;
@@ -239,10 +240,10 @@ fn a_single_copy_that_fell_behind_its_arrival_survives_a_cancelled_move() {
             producer.write().await;
             sim.pause_data(C);
             sim.reassign_at(B, &partition, Some(&[B, C, A])).await.unwrap();
-            let stands = |broker, wanted| standing(sim, &partition, broker) == Some(wanted);
-            sim.expect(secs(15), "B arrives", || stands(B, Standing::Trusted)).await;
+            let stands = |broker, wanted| replica_state(sim, &partition, broker) == Some(wanted);
+            sim.expect(secs(15), "B arrives", || stands(B, ReplicaState::Trusted)).await;
             sim.crash(A);
-            sim.expect(secs(15), "A is dropped", || stands(A, Standing::Behind)).await;
+            sim.expect(secs(15), "A is dropped", || stands(A, ReplicaState::Behind)).await;
             producer.write().await;
             sim.pause_data(BrokerId(3));
             sim.reassign_at(B, &partition, destination.as_ref().map(|it| &it[..])).await.unwrap();
@@ -325,7 +326,7 @@ fn a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log() {
                         && sim.image().broker(leader).unwrap().incarnation() != killed
                         && followers
                             .iter()
-                            .all(|&it| standing(sim, &partition, it) == Some(Standing::Suspect))
+                            .all(|&it| replica_state(sim, &partition, it) == Some(ReplicaState::Suspect))
                 };
                 sim.expect(secs(5), "it wins by its longer log", leads_suspects).await;
 
@@ -421,20 +422,20 @@ fn a_request_to_return_from_before_a_fence_admits_no_broker_that_has_lost_its_ad
     for seed in 0..10 {
         script(Setup { seed, floating: Some(Floating::Hook), ..Setup::of(3) }, async |sim| {
             let owner = sim.all_but(&[sim.controller().unwrap()])[0];
-            let duty = || sim.image().broker(owner).unwrap().health.duty;
+            let broker_state = || sim.image().broker(owner).unwrap().health.broker_state;
             let mut producer = sim.producer(&sim.create_partition("t", &[A, B, C]).await).await;
             sim.fill_disk(owner, Drive::Logs, 0);
             producer.write().await;
-            sim.expect(secs(15), "it is full", || duty() == Duty::Full).await;
+            sim.expect(secs(15), "it is full", || broker_state() == BrokerState::Full).await;
             sim.cut_one_way(&[owner], &sim.all_but(&[owner]));
             sim.repair_disk(owner, Drive::Logs);
             sim.delay_metadata(owner, secs(2));
-            sim.expect(secs(15), "it is fenced", || duty() == Duty::Fenced).await;
+            sim.expect(secs(15), "it is fenced", || broker_state() == BrokerState::Fenced).await;
             sim.sleep(ms(1500)).await;
             sim.delay_metadata(owner, Duration::ZERO);
             sim.set_hook_fault(owner, Some(HookFault::Slow(secs(5))));
-            sim.mend(&[owner], &sim.all_but(&[owner]));
-            sim.expect(secs(30), "it is back", || duty() == Duty::Serving).await;
+            sim.repair(&[owner], &sim.all_but(&[owner]));
+            sim.expect(secs(30), "it is back", || broker_state() == BrokerState::Serving).await;
         });
     }
 }
@@ -497,12 +498,12 @@ fn a_forced_leader_gets_no_epoch_that_forgotten_metadata_gave_to_another() {
     }
 }
 
-/// A checkpoint wrote segments while the journal's first frame found no room. With neither a frame nor a checkpoint
+/// A checkpoint wrote segments while the WAL's first frame found no room. With neither a frame nor a checkpoint
 /// beside them, recovery took them for the remains of a store that had lost both, and a single copy raised an alarm.
 #[test]
 fn a_new_disk_that_fills_before_its_first_frame_has_lost_nothing() {
     script(Setup { disk_delay: ms(20), ..Setup::of(1) }, async |sim| {
-        sim.delay_jobs(A, JobKind::Journal, ms(200));
+        sim.delay_jobs(A, JobKind::Wal, ms(200));
         let partition = sim.create_partition("t", &[A]).await;
         let mut producer = sim.producer(&partition).await;
         (producer.record_bytes, producer.request_timeout) = (2000, ms(20));
@@ -559,9 +560,9 @@ fn a_dead_member_is_expelled_in_time_although_its_coordinator_is_pressed() {
 
 /// A compaction then called for a checkpoint that could not begin, and the data thread spun until it could.
 #[test]
-fn nothing_is_compacted_on_a_new_disk_before_its_first_journal_write() {
+fn nothing_is_compacted_on_a_new_disk_before_its_first_wal_write() {
     script_from_nothing(Setup::of(3), async |sim| {
-        sim.delay_jobs(C, JobKind::Journal, secs(8));
+        sim.delay_jobs(C, JobKind::Wal, secs(8));
         sim.brokers().into_iter().for_each(|broker| sim.start(broker));
         let config = [("cleanup.policy", "compact"), ("segment.ms", "200")];
         let mut producer = sim.producer(&sim.create_partition_with("t", &[A, B, C], &config).await).await;
@@ -580,10 +581,10 @@ fn a_voter_that_has_lost_its_address_still_finds_another_too_slow() {
         let others = sim.all_but(&[sim.controller().unwrap()]);
         let (slow, witness) = (others[0], others[1]);
         let mut producer = sim.producer(&sim.create_partition("t", &[A, B, C]).await).await;
-        sim.delay_jobs(slow, JobKind::Journal, HANG);
+        sim.delay_jobs(slow, JobKind::Wal, HANG);
         sim.set_interface(witness, false);
         let writing = sim.spawn(async move |_| _ = producer.write().await);
-        let is_demoted = || sim.image().duty(slow).is_some_and(Duty::is_demoted);
+        let is_demoted = || sim.image().broker_state(slow).is_some_and(BrokerState::is_demoted);
         sim.expect(secs(4), "it is demoted as soon as ever", is_demoted).await;
         sim.cancel(writing);
     });
@@ -655,7 +656,7 @@ fn a_follower_catches_up_with_a_few_producers_in_the_smallest_rounds() {
         sim.crash(C);
         sim.sleep(secs(1)).await;
         sim.start(C);
-        let is_back = || standing(sim, &partition, C) == Some(Standing::Trusted);
+        let is_back = || replica_state(sim, &partition, C) == Some(ReplicaState::Trusted);
         sim.expect(secs(10), "it catches up", is_back).await;
         writers.into_iter().for_each(|writer| sim.cancel(writer));
     });
@@ -674,7 +675,7 @@ fn late_heartbeats_of_a_former_controller_do_not_keep_it_from_being_elected_agai
         sim.cut_power(others[1]);
         sim.isolate(&[controller]);
         sim.expect(secs(5), "it stands down", || sim.controller().is_none()).await;
-        sim.mend(&[controller], &others);
+        sim.repair(&[controller], &others);
         sim.expect(secs(3), "it is elected again", || sim.controller().is_some()).await;
     });
 }

@@ -5,13 +5,13 @@ use shoal_kafka_codec::messages::{AlterConfigsRequest, AlterConfigsResponse};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for AlterConfigsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -25,7 +25,7 @@ impl Handler for AlterConfigsRequest {
                 Ok(rehearsed_if(self.validate_only, configuring::change(resource, changes, true)?))
             },
         );
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {
                 let outcome = outcomes.take();
                 AlterConfigsResourceResponse::default()

@@ -6,16 +6,16 @@ use shoal_kafka_codec::messages::alter_partition_reassignments_response::{
     ReassignablePartitionResponse, ReassignableTopicResponse,
 };
 use shoal_kafka_codec::messages::{AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse};
-use shoal_metadata::{Admin, Image, Motion};
+use shoal_metadata::{Admin, Image, ReassignmentRole};
 
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for AlterPartitionReassignmentsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -24,7 +24,7 @@ impl Handler for AlterPartitionReassignmentsRequest {
             topic.partitions.iter().map(|asked| reassignment(image, &topic.name, asked, may_resize))
         });
         let steps = steps.collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.topics.into_iter().map(|topic| {
                 let partitions = topic.partitions.iter().map(|asked| {
                     let outcome = outcomes.take();
@@ -53,7 +53,11 @@ fn reassignment(
 ) -> Result<Admin, Failure> {
     let (id, partition) = topics::find_partition(image, topic, asked.partition_index)?;
     let replicas = asked.replicas.as_deref().map(topics::from_wire);
-    let copies = partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving).count();
+    let copies = partition
+        .replicas
+        .iter()
+        .filter(|replica| replica.reassignment_role != ReassignmentRole::Leaving)
+        .count();
     if !may_resize && replicas.as_ref().is_some_and(|replicas| replicas.len() != copies) {
         let message = format!("The partition has {copies} copies, and the request forbids changing that.");
         return Err(Failure::new(ErrorCode::InvalidReplicationFactor, message));

@@ -5,14 +5,14 @@ use shoal_kafka_codec::messages::{CreatePartitionsRequest, CreatePartitionsRespo
 use shoal_metadata::{Admin, Operation};
 
 use super::{named_twice, rehearsed_if, repeated};
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for CreatePartitionsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -30,7 +30,7 @@ impl Handler for CreatePartitionsRequest {
             Ok(rehearsed_if(self.validate_only, admin))
         });
         let steps = steps.collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.topics.into_iter().map(|asked| {
                 let outcome = outcomes.take();
                 CreatePartitionsTopicResult::default()

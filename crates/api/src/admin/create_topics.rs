@@ -9,7 +9,7 @@ use shoal_kafka_codec::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use shoal_metadata::{Admin, Image, NewPartitions, Operation, tidy_config_name, tidy_config_value};
 
 use super::{named_twice, rehearsed_if, repeated};
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -20,8 +20,8 @@ use crate::{Api, topics};
 const DEFAULT: i32 = -1;
 
 impl Handler for CreateTopicsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(mut self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -37,7 +37,7 @@ impl Handler for CreateTopicsRequest {
             Ok(rehearsed_if(self.validate_only, creation(topic)?))
         });
         let steps = steps.collect();
-        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let results = self.topics.iter().map(|asked| result(image, &rights, asked, outcomes.take()));
             CreateTopicsResponse::default().with_topics(results.collect())
         });

@@ -10,10 +10,10 @@ use shoal_kafka_codec::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use shoal_kafka_codec::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use shoal_metadata::{Admin, Floor, Image, Lineage, Operation};
+use shoal_metadata::{Admin, ElectionHistory, Floor, Image, Operation};
 use shoal_replication::Replicas;
 
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -22,8 +22,8 @@ use crate::{Api, topics};
 const HIGH_WATERMARK: Offset = -1;
 
 impl Handler for DeleteRecordsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -54,7 +54,7 @@ impl Handler for DeleteRecordsRequest {
         let leases = led.iter().flatten().map(|&(id, _)| call.replicas.predecessors_serve_until(id));
         let (connection, held_until) =
             (call.to.connection, leases.max().filter(|&until| call.now.at < until));
-        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             for (result, led) in results.iter_mut().flat_map(|topic| &mut topic.partitions).zip(led) {
                 // A successor that was elected before the deletion may not have heard of it yet.
                 let is_deposed = led.is_some_and(|(id, epoch)| epoch_of(image, id) != epoch);
@@ -72,7 +72,7 @@ impl Handler for DeleteRecordsRequest {
             }
             DeleteRecordsResponse::default().with_topics(results)
         });
-        held_until.into_iter().for_each(|until| api.errands.hold(connection, until));
+        held_until.into_iter().for_each(|until| api.forwarded_requests.hold(connection, until));
     }
 }
 
@@ -100,7 +100,8 @@ fn plan(
     let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
     // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is
     // the witness that the records from before it led up to the floor.
-    let partings = replicas.image().lineage(partition).into_iter().flat_map(Lineage::recovery_epochs);
+    let partings =
+        replicas.image().election_history(partition).into_iter().flat_map(ElectionHistory::recovery_epochs);
     let before_each = partings.filter(|&began| began <= floor.epoch).filter_map(|began| {
         let (epoch, end) = leading.log.end_of_epoch(LeaderEpoch(began.0.saturating_sub(1)))?;
         Some(Floor { offset: end.min(offset), epoch })

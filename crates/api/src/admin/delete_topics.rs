@@ -9,15 +9,15 @@ use shoal_kafka_codec::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 use shoal_metadata::{Admin, Image, Operation, Topic};
 
 use super::{named_twice, repeated};
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 
 impl Handler for DeleteTopicsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -39,7 +39,7 @@ impl Handler for DeleteTopicsRequest {
             results.push(DeletableTopicResult::default().with_name(name).with_topic_id(uuid));
             steps.push(found.map(|topic| Admin::DeleteTopic(topic.id)));
         }
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             for result in &mut results {
                 let outcome = outcomes.take();
                 (result.error_code, result.error_message) = (outcome.code(), outcome.message());

@@ -6,7 +6,7 @@ use shoal_kafka_codec::messages::elect_leaders_response::{PartitionResult, Repli
 use shoal_kafka_codec::messages::{ElectLeadersRequest, ElectLeadersResponse};
 use shoal_metadata::{Admin, Image, Partition};
 
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
@@ -15,8 +15,8 @@ const PREFERRED: i8 = 0;
 const UNCLEAN: i8 = 1;
 
 impl Handler for ElectLeadersRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -25,7 +25,7 @@ impl Handler for ElectLeadersRequest {
         let named =
             asked.iter().flat_map(|topic| topic.partitions.iter().map(move |&index| (&topic.topic, index)));
         let steps = named.map(|(topic, index)| election(image, kind, topic, index)).collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = asked.into_iter().map(|topic| {
                 let partitions = topic.partitions.iter().map(|&index| {
                     let outcome = outcomes.take();

@@ -1,5 +1,5 @@
 //! No operator is answered from the past. A request that changes the cluster, or whose answer permits a destructive
-//! step, goes to its handler only once an echo shows that our image has every decision from before it was read.
+//! step, goes to its handler only once a read index shows that our image has every decision from before it was read.
 //!
 //! So names, rights and refusals are all judged by a current image. Meanwhile the request waits in the scheduler, which
 //! drops it if its client hangs up, and charges its handler's time to its tenant as that of any other request.
@@ -21,7 +21,7 @@ const SHORTEST_DELAY: Duration = Duration::from_millis(1);
 const LONGEST_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum EchoNeed {
+pub(crate) enum ReadIndexNeed {
     None,
     /// Its answer can say that it is unconfirmed, so without a controller it does not wait.
     Preferred,
@@ -37,34 +37,34 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    /// Zero once the request has its echo, or has waited long enough.
+    /// Zero once the request has its read index, or has waited long enough.
     pub fn delay(
         &mut self,
         now: Moment,
         connection: ConnectionId,
-        need: EchoNeed,
+        need: ReadIndexNeed,
         has_controller: bool,
         replicas: &mut Replicas,
     ) -> Duration {
         let patience = match need {
-            EchoNeed::Required => PATIENCE,
-            EchoNeed::Description => SHORT_PATIENCE,
-            EchoNeed::Preferred if has_controller => SHORT_PATIENCE,
+            ReadIndexNeed::Required => PATIENCE,
+            ReadIndexNeed::Description => SHORT_PATIENCE,
+            ReadIndexNeed::Preferred if has_controller => SHORT_PATIENCE,
             _ => return Duration::ZERO,
         };
         let (arrival, since) =
             *self.waiting.entry(connection).or_insert_with(|| (replicas.note_arrival(), now));
-        if replicas.echo_for(arrival).is_some() || now - since >= patience {
+        if replicas.read_index_for(arrival).is_some() || now - since >= patience {
             return Duration::ZERO;
         }
-        replicas.ask_for_echo(arrival);
+        replicas.ask_for_read_index(arrival);
         ((now - since) / 4).clamp(SHORTEST_DELAY, LONGEST_DELAY)
     }
 
-    /// For every request, as it goes to its handler. Ends its wait, and gives its echo if that has come.
+    /// For every request, as it goes to its handler. Ends its wait, and gives its read index if that has come.
     pub fn leave(&mut self, connection: ConnectionId, replicas: &Replicas) -> Option<Issued> {
         let (arrival, _) = self.waiting.remove(&connection)?;
-        replicas.echo_for(arrival)
+        replicas.read_index_for(arrival)
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {

@@ -10,7 +10,7 @@ use shoal_metadata::{Admin, ListEdit, tidy_config_name, tidy_config_value};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -21,8 +21,8 @@ const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
 
 impl Handler for IncrementalAlterConfigsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -32,7 +32,7 @@ impl Handler for IncrementalAlterConfigsRequest {
             |it| (it.resource_type, &it.resource_name),
             |asked, resource| Ok(rehearsed_if(self.validate_only, change(resource, &asked.configs)?)),
         );
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {
                 let outcome = outcomes.take();
                 AlterConfigsResourceResponse::default()

@@ -8,7 +8,7 @@ mod create_topics;
 mod delete_records;
 mod delete_topics;
 mod elect_leaders;
-mod errands;
+mod forwarded_requests;
 mod gate;
 mod incremental_alter_configs;
 mod unregister_broker;
@@ -21,8 +21,8 @@ use shoal_metadata::Admin;
 
 use crate::failure::Failure;
 
-pub(crate) use errands::Errands;
-pub(crate) use gate::{EchoNeed, Gate};
+pub(crate) use forwarded_requests::ForwardedRequests;
+pub(crate) use gate::{Gate, ReadIndexNeed};
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
     if validate_only { Admin::Rehearse(Box::new(admin)) } else { admin }
@@ -34,7 +34,7 @@ pub(crate) fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeS
     named.filter(|name| !seen.insert(name.clone())).collect()
 }
 
-/// For a request that passed the [`Gate`] without its echo.
+/// For a request that passed the [`Gate`] without its read index.
 pub(crate) fn unconfirmed() -> Failure {
     Failure::new(
         ErrorCode::RequestTimedOut,

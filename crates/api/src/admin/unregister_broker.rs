@@ -6,18 +6,18 @@ use shoal_kafka_codec::messages::{UnregisterBrokerRequest, UnregisterBrokerRespo
 use shoal_metadata::Admin;
 
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for UnregisterBrokerRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let drain = Admin::Drain { broker: BrokerId(self.broker_id.0), cancel: false };
-        api.errands.run(call.now, call.to, vec![Ok(drain)], |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, vec![Ok(drain)], |_, mut outcomes| {
             let outcome = outcomes.take();
             UnregisterBrokerResponse::default()
                 .with_error_code(outcome.code())

@@ -9,7 +9,7 @@ use shoal_metadata::Admin;
 
 use super::{named_twice, rehearsed_if};
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -17,8 +17,8 @@ use crate::handler::{Call, Handler};
 const WHOLE_SINCE: i16 = 2;
 
 impl Handler for UpdateFeaturesRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     /// As in Kafka 4, the updates fail or succeed together.
@@ -26,7 +26,7 @@ impl Handler for UpdateFeaturesRequest {
         let raise =
             wanted(&self.feature_updates).map(|to| rehearsed_if(self.validate_only, Admin::RaiseVersion(to)));
         let has_results = call.to.header.version < WHOLE_SINCE;
-        api.errands.run(call.now, call.to, vec![raise], move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, vec![raise], move |_, mut outcomes| {
             let outcome = outcomes.take();
             let result = UpdatableFeatureResult::default()
                 .with_feature(Version::FEATURE.into())

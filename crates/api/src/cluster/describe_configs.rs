@@ -9,14 +9,14 @@ use shoal_kafka_codec::messages::{DescribeConfigsRequest, DescribeConfigsRespons
 use shoal_metadata::{ConfigKind, Operation};
 
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::configs::{Config, Resource, Source};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for DescribeConfigsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Description
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -7,16 +7,16 @@ use shoal_kafka_codec::messages::list_partition_reassignments_response::{
     OngoingPartitionReassignment, OngoingTopicReassignment,
 };
 use shoal_kafka_codec::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
-use shoal_metadata::{Motion, Partition};
+use shoal_metadata::{Partition, ReassignmentRole};
 
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for ListPartitionReassignmentsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -42,15 +42,18 @@ impl Handler for ListPartitionReassignmentsRequest {
 }
 
 fn describe(id: PartitionId, partition: &Partition) -> Option<OngoingPartitionReassignment> {
-    let those = |motion| {
-        let replicas = partition.replicas.iter().filter(|replica| replica.motion == motion);
+    let those = |reassignment_role| {
+        let replicas =
+            partition.replicas.iter().filter(|replica| replica.reassignment_role == reassignment_role);
         topics::to_wire(replicas.map(|replica| replica.broker))
     };
-    partition.replicas.iter().any(|replica| replica.motion != Motion::Staying).then(|| {
-        OngoingPartitionReassignment::default()
-            .with_partition_index(id.index as i32)
-            .with_replicas(topics::to_wire(partition.brokers()))
-            .with_adding_replicas(those(Motion::Arriving))
-            .with_removing_replicas(those(Motion::Leaving))
-    })
+    partition.replicas.iter().any(|replica| replica.reassignment_role != ReassignmentRole::Staying).then(
+        || {
+            OngoingPartitionReassignment::default()
+                .with_partition_index(id.index as i32)
+                .with_replicas(topics::to_wire(partition.brokers()))
+                .with_adding_replicas(those(ReassignmentRole::Arriving))
+                .with_removing_replicas(those(ReassignmentRole::Leaving))
+        },
+    )
 }

@@ -71,7 +71,8 @@ impl Handler for MetadataRequest {
                         (Ok(topic), _) => write_topic(&mut writer, topic),
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) if create => {
                             let refusal = rights.to_create(image, name).err();
-                            let error = refusal.unwrap_or_else(|| api.errands.create_on_first_use(name));
+                            let error =
+                                refusal.unwrap_or_else(|| api.forwarded_requests.create_on_first_use(name));
                             write_missing(&mut writer, key, error);
                         }
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {

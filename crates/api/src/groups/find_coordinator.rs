@@ -28,7 +28,7 @@ impl Handler for FindCoordinatorRequest {
             if found.code() == ErrorCode::CoordinatorNotAvailable.code()
                 && replicas.image().topic_named(TOPIC).is_none()
             {
-                api.errands.create_unasked(TOPIC, shoal_groups::creation);
+                api.forwarded_requests.create_unasked(TOPIC, shoal_groups::creation);
             }
             describe(found).with_key(key)
         };

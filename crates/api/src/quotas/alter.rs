@@ -12,13 +12,13 @@ use shoal_metadata::{Admin, EntityName, QuotaEntity, QuotaKey};
 
 use super::{CLIENT_ID, USER};
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
 impl Handler for AlterClientQuotasRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -28,7 +28,7 @@ impl Handler for AlterClientQuotasRequest {
             Ok(if self.validate_only { Admin::Rehearse(Box::new(change)) } else { change })
         };
         let steps = self.entries.iter().map(step).collect();
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let entries = self.entries.iter().map(|entry| {
                 let outcome = outcomes.take();
                 outcome_for(entry, outcome.code()).with_error_message(outcome.message())

@@ -8,7 +8,7 @@ use shoal_metadata::{EntityName, QuotaEntity, QuotaKey, Rates};
 
 use super::{CLIENT_ID, IP, USER};
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -17,8 +17,8 @@ const MATCH_DEFAULT: i8 = 1;
 const MATCH_SPECIFIED: i8 = 2;
 
 impl Handler for DescribeClientQuotasRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Description
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -14,7 +14,7 @@ use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, Resour
 
 use super::unheard::Success;
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -30,8 +30,8 @@ const ALLOW: i8 = 3;
 const MOST_TRIES: usize = 250_000;
 
 impl Handler for DescribeAclsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Description
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -55,14 +55,14 @@ impl Handler for DescribeAclsRequest {
 }
 
 impl Handler for CreateAclsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let step = |asked| enforced(api).and_then(|()| creation(asked)).map(Admin::CreateAcl);
         let steps = self.creations.iter().map(step).collect();
-        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             let results =
                 self.creations.iter().map(|_| success.unless(&outcomes.take())).map(|(code, message)| {
@@ -74,8 +74,8 @@ impl Handler for CreateAclsRequest {
 }
 
 impl Handler for DeleteAclsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -89,7 +89,7 @@ impl Handler for DeleteAclsRequest {
             filter(asked)
         }));
         let steps = filters.iter().map(|filter| filter.clone().map(Admin::DeleteAcls)).collect();
-        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             outcomes.deleted_acls.sort();
             let results = filters.into_iter().map(|filter| {

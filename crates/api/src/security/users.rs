@@ -20,7 +20,7 @@ use shoal_metadata::Admin;
 use super::acls::enforced;
 use super::unheard::Success;
 use crate::Api;
-use crate::admin::EchoNeed;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -28,8 +28,8 @@ use crate::handler::{Call, Handler};
 const MAX_FIELD_BYTES: usize = 1024;
 
 impl Handler for DescribeUserScramCredentialsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Description
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -66,8 +66,8 @@ fn describe(credential: &Credential) -> CredentialInfo {
 }
 
 impl Handler for AlterUserScramCredentialsRequest {
-    fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Required
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -87,7 +87,7 @@ impl Handler for AlterUserScramCredentialsRequest {
                 new.map_or(Ok(()), |_| enforced(api)).map(|()| step)
             });
         let steps = steps.collect();
-        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+        api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             let results = mentions.into_keys().map(|user| {
                 let (code, message) = success.unless(&outcomes.take());

@@ -245,9 +245,14 @@ impl Cluster {
                 replicas.handle_disk(self.now, job.run(disk));
             }
             replication::Output::Ask(
-                shoal_metadata::Request::Echo(number) | shoal_metadata::Request::UrgentEcho(number),
+                shoal_metadata::Request::ReadIndex(number) | shoal_metadata::Request::UrgentReadIndex(number),
             ) if !self.silent => {
-                self.brokers[me].replicas.handle_echo(self.now, number, self.image.index, Issued::default());
+                self.brokers[me].replicas.handle_read_index(
+                    self.now,
+                    number,
+                    self.image.index,
+                    Issued::default(),
+                );
             }
             replication::Output::Ask(_)
             | replication::Output::Suspect(_)
@@ -281,7 +286,7 @@ impl Cluster {
             let Broker { api, replicas, .. } = &mut cluster.brokers[client.broker];
             api.delay(cluster.now.at, client.id, &request, replicas)
         };
-        while request.awaits_echo() && !delay(self).is_zero() {
+        while request.awaits_read_index() && !delay(self).is_zero() {
             self.settle();
             self.now.at = self.now.at + delay(self);
         }

@@ -1,4 +1,4 @@
-//! Measurements for the journal, which assert nothing about time. To print them:
+//! Measurements for the WAL, which assert nothing about time. To print them:
 //! `cargo test --release -p shoal-api costs -- --ignored --nocapture --test-threads 1`
 
 use std::hint::black_box;

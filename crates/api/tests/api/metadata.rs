@@ -6,7 +6,7 @@ use shoal_kafka_codec::messages::metadata_request::MetadataRequestTopic;
 use shoal_kafka_codec::messages::{
     ApiVersionsRequest, DescribeQuorumRequest, DescribeTopicPartitionsRequest, MetadataRequest, TopicName,
 };
-use shoal_metadata::{Admin, Duty, QuorumStatus, Record, Settings, VoterStatus};
+use shoal_metadata::{Admin, BrokerState, QuorumStatus, Record, Settings, VoterStatus};
 use uuid::Uuid;
 
 use crate::cluster::{Cluster, TOPIC, UUID};
@@ -57,7 +57,7 @@ fn a_cached_answer_never_outlives_a_change() {
         assert_eq!(look(&mut cluster), (3, vec![(0, 0)]));
         cluster.elect(0, 1);
         assert_eq!(look(&mut cluster), (3, vec![(1, 0)]));
-        cluster.commit([Record::HealthChanged(BrokerId(0), Duty::Fenced.into())]);
+        cluster.commit([Record::HealthChanged(BrokerId(0), BrokerState::Fenced.into())]);
         assert_eq!(look(&mut cluster), (2, vec![(1, 1)]));
         cluster.commit([Record::TopicDeleted(TopicId(0))]);
         assert_eq!(look(&mut cluster), (2, vec![]));
@@ -80,7 +80,8 @@ fn no_client_is_told_that_there_are_no_brokers() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
     let brokers = Vec::from_iter(cluster.brokers[0].replicas.image().brokers().map(|broker| broker.id()));
-    cluster.commit(brokers.into_iter().map(|broker| Record::HealthChanged(broker, Duty::Stopped.into())));
+    cluster
+        .commit(brokers.into_iter().map(|broker| Record::HealthChanged(broker, BrokerState::Stopped.into())));
     cluster.send(client, 12, &about_all());
     assert_eq!(cluster.closed, [client.id]);
 }

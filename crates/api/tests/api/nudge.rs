@@ -3,7 +3,7 @@
 use shoal_base::BrokerId;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
-use shoal_metadata::{Duty, Partition, Record};
+use shoal_metadata::{BrokerState, Partition, Record};
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster};
@@ -55,8 +55,8 @@ impl Consumer {
     }
 }
 
-fn set_duty(cluster: &mut Cluster, duty: Duty) {
-    cluster.commit([Record::HealthChanged(BYSTANDER, duty.into())]);
+fn set_broker_state(cluster: &mut Cluster, broker_state: BrokerState) {
+    cluster.commit([Record::HealthChanged(BYSTANDER, broker_state.into())]);
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn each_kind_of_consumer_is_nudged_once_in_its_own_way_and_then_reads_on() {
     ] {
         let mut cluster = Cluster::new(2);
         let consumer = Consumer::waiting(&mut cluster, version, with_session);
-        set_duty(&mut cluster, Duty::Fenced);
+        set_broker_state(&mut cluster, BrokerState::Fenced);
         assert_eq!(consumer.errors(&mut cluster, 10_000), expected);
         cluster.write(1, &small());
         assert_eq!(fetched(&consumer.answer(&mut cluster).unwrap()), [(0, 0, vec![]), (1, 0, vec![0])]);
@@ -81,8 +81,8 @@ fn each_kind_of_consumer_is_nudged_once_in_its_own_way_and_then_reads_on() {
 fn a_clean_stop_or_a_return_disturbs_nobody() {
     let mut cluster = Cluster::new(2);
     let consumer = Consumer::waiting(&mut cluster, BY_ID, true);
-    for duty in [Duty::Stopped, Duty::Serving] {
-        set_duty(&mut cluster, duty);
+    for broker_state in [BrokerState::Stopped, BrokerState::Serving] {
+        set_broker_state(&mut cluster, broker_state);
         assert_eq!(consumer.answers(&mut cluster, 3000), []);
     }
 }
@@ -94,8 +94,8 @@ fn a_broker_that_keeps_coming_and_going_causes_few_nudges_and_its_last_loss_is_n
     let mut nudged_at = Vec::new();
     for second in 0..200 {
         if !(100..198).contains(&second) {
-            set_duty(&mut cluster, Duty::Serving);
-            set_duty(&mut cluster, Duty::Fenced);
+            set_broker_state(&mut cluster, BrokerState::Serving);
+            set_broker_state(&mut cluster, BrokerState::Fenced);
         }
         nudged_at.extend(consumer.errors(&mut cluster, 1000).iter().map(|_| second));
     }

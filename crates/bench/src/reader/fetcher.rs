@@ -22,15 +22,16 @@ struct Fetcher {
     reader: Arc<Reader>,
     broker: BrokerId,
     /// The partitions that it led when the reader last looked.
-    duty: watch::Receiver<Vec<usize>>,
+    broker_state: watch::Receiver<Vec<usize>>,
     session: Session,
     /// Partitions that the broker refused, and until when they are left out.
     resting: Vec<(usize, Instant)>,
 }
 
-pub async fn run(reader: Arc<Reader>, broker: BrokerId, duty: watch::Receiver<Vec<usize>>) {
+pub async fn run(reader: Arc<Reader>, broker: BrokerId, broker_state: watch::Receiver<Vec<usize>>) {
     let backoff = reader.context.client.config().retry_backoff;
-    let mut fetcher = Fetcher { reader, broker, duty, session: Session::default(), resting: Vec::new() };
+    let mut fetcher =
+        Fetcher { reader, broker, broker_state, session: Session::default(), resting: Vec::new() };
     loop {
         if !fetcher.positions().is_empty() {
             let Err(_) = fetcher.serve().await;
@@ -70,8 +71,9 @@ impl Fetcher {
 
     fn positions(&mut self) -> Vec<(usize, Offset)> {
         self.resting.retain(|&(_, until)| until > Instant::now());
-        let duty = self.duty.borrow();
-        duty.iter()
+        let broker_state = self.broker_state.borrow();
+        broker_state
+            .iter()
             .copied()
             .filter(|&partition| self.resting.iter().all(|&(resting, _)| resting != partition))
             .map(|partition| (partition, self.reader.reading(partition).end()))

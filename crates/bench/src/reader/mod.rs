@@ -48,13 +48,13 @@ impl Reader {
             let mut by_leader = self.by_leader();
             for &leader in by_leader.keys() {
                 duties.entry(leader).or_insert_with(|| {
-                    let (duty, told) = watch::channel(Vec::new());
+                    let (broker_state, told) = watch::channel(Vec::new());
                     fetchers.spawn(fetcher::run(self.clone(), leader, told));
-                    duty
+                    broker_state
                 });
             }
-            for (leader, duty) in &duties {
-                duty.send_replace(by_leader.remove(leader).unwrap_or_default());
+            for (leader, broker_state) in &duties {
+                broker_state.send_replace(by_leader.remove(leader).unwrap_or_default());
             }
             tokio::time::sleep(self.context.client.config().retry_backoff).await;
         }

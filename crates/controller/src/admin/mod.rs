@@ -4,6 +4,7 @@
 mod access;
 mod configs;
 mod effort;
+mod fencing_tokens;
 mod partitions;
 pub(crate) mod queue;
 mod quotas;
@@ -11,18 +12,19 @@ mod size_limit;
 mod subjects;
 mod topics;
 mod versions;
-mod warrants;
 
 use std::net::IpAddr;
 
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
-use shoal_metadata::{Acl, Admin, Author, Image, Partition, Record, Refusal, RefusalKind, Topic, Warrant};
+use shoal_metadata::{
+    Acl, Admin, Author, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Topic,
+};
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
+pub use self::fencing_tokens::check_fencing_token;
 pub use self::size_limit::SizeLimit;
 use self::subjects::Subjects;
-pub use self::warrants::check_warrant;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
@@ -71,17 +73,24 @@ impl<'a> Desk<'a> {
         }
     }
 
-    /// Unless the request is fenced, answers it, and fences what would undo it. Only a broker's own has no warrant.
-    pub fn decide(&mut self, draft: &mut Draft, admin: Admin, warrant: Option<&Warrant>) -> Answer {
+    /// Unless the request is fenced, answers it, and fences what would undo it. Only a broker's own has no fencing token.
+    pub fn decide(
+        &mut self,
+        draft: &mut Draft,
+        admin: Admin,
+        fencing_token: Option<&FencingToken>,
+    ) -> Answer {
         let subjects = Subjects::of(draft.image(), &admin);
-        if let Some(fenced) = warrant.and_then(|warrant| subjects.fence(draft.image(), warrant, &admin))
+        if let Some(fenced) =
+            fencing_token.and_then(|fencing_token| subjects.fence(draft.image(), fencing_token, &admin))
             && self.would_change_anything(draft, &admin)
         {
             return Err(fenced.into());
         }
         self.answer(draft, admin)?;
         if !subjects.decided.is_empty() {
-            let (index, author) = (draft.image().index + 1, warrant.map_or(Author::BROKERS, |it| it.author));
+            let (index, author) =
+                (draft.image().index + 1, fencing_token.map_or(Author::BROKERS, |it| it.author));
             draft.push(Record::Decided { index, author, subjects: subjects.decided });
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Floor, Motion, Partition, Record, RefusalKind, Replica, Standing};
+use shoal_metadata::{Floor, Partition, ReassignmentRole, Record, RefusalKind, Replica, ReplicaState};
 
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
@@ -40,8 +40,8 @@ pub fn reassign(
     };
     reassignment::begin(draft, id, &before, &destination);
     // The whole move is now the operator's.
-    if draft.image().lineage(id).is_some() {
-        draft.edit_lineage(id, |lineage| lineage.stand_ins.clear());
+    if draft.image().election_history(id).is_some() {
+        draft.edit_election_history(id, |election_history| election_history.stand_ins.clear());
     }
     Ok(())
 }
@@ -67,7 +67,7 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     if before.leader == Some(first.broker) {
         return refuse(RefusalKind::ElectionNotNeeded, "The preferred replica already leads.");
     }
-    if first.standing != Standing::Trusted || !draft.is_serving(first.broker) {
+    if first.replica_state != ReplicaState::Trusted || !draft.is_serving(first.broker) {
         let message =
             format!("Broker {} is down, full, demoted or not in sync; try again later.", first.broker);
         return refuse(RefusalKind::PreferredUnavailable, message);
@@ -94,9 +94,9 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     }
     // A log that is left over from a removed replica stands as one that is out of sync, and on its way out.
     let mut copies = before.replicas.clone();
-    for broker in image.leftovers(id).map(|(broker, _)| broker).chain(reports.reporters(image, id)) {
+    for broker in image.strays(id).map(|(broker, _)| broker).chain(reports.reporters(image, id)) {
         if copies.iter().all(|copy| copy.broker != broker) {
-            copies.push(Replica::new(broker, Standing::Behind, Motion::Leaving));
+            copies.push(Replica::new(broker, ReplicaState::Behind, ReassignmentRole::Leaving));
         }
     }
     let live = || copies.iter().filter(|replica| image.is_live(replica.broker));
@@ -127,7 +127,7 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     // Nor is it known which epochs the absent ones have seen.
     let mut after = Partition { epoch: recovery::leap_past(draft, before.epoch), ..before.clone() };
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
-        replica.standing = Standing::Suspect;
+        replica.replica_state = ReplicaState::Suspect;
     }
     if before.replica(best.broker).is_none() {
         bring_back(&mut after, best.broker);
@@ -136,21 +136,21 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     let report =
         reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
-    let parted_from = report.and_then(|it| image.lineage(id)?.parted_from(it.stamp?, before.epoch));
+    let parted_from = report.and_then(|it| image.election_history(id)?.parted_from(it.stamp?, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
     let epoch = reports.crown(draft, id, &before, after, best.broker);
-    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, committed));
+    draft.edit_election_history(id, |election_history| election_history.add_override(epoch, committed));
     Ok(())
 }
 
 /// Gives a broker its replica again, until the others have caught up with it. A single copy needs no second to take writes,
 /// so its move begins anew.
 fn bring_back(partition: &mut Partition, broker: BrokerId) {
-    let is_single = partition.least_in_sync() == 1;
+    let is_single = partition.lowest_min_isr() == 1;
     if is_single {
-        partition.replicas.iter_mut().for_each(|replica| replica.standing = Standing::Behind);
+        partition.replicas.iter_mut().for_each(|replica| replica.replica_state = ReplicaState::Behind);
     }
-    partition.replicas.push(Replica::new(broker, Standing::Suspect, Motion::Leaving));
+    partition.replicas.push(Replica::new(broker, ReplicaState::Suspect, ReassignmentRole::Leaving));
     if is_single {
         reassignment::start_from_the_arrival(partition);
     }

@@ -6,15 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use shoal_metadata::{Admin, Image, Warrant};
+use shoal_metadata::{Admin, FencingToken, Image};
 
 use super::effort::effort;
 
 /// About a thousand of the cheapest requests.
 const TURN: usize = 4000;
 
-/// A request, between its token and its warrant.
-pub type Asked = (u64, Admin, Option<Warrant>);
+/// A request, between its token and its fencing token.
+pub type Asked = (u64, Admin, Option<FencingToken>);
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
@@ -48,8 +48,8 @@ impl Queue {
     pub fn push(&mut self, asked: Asked) {
         let asker = match &asked.2 {
             None => Asker::Brokers,
-            Some(Warrant { caller: None, .. }) => Asker::Unbound,
-            Some(Warrant { caller: Some(caller), .. }) => Asker::User(caller.principal.clone()),
+            Some(FencingToken { caller: None, .. }) => Asker::Unbound,
+            Some(FencingToken { caller: Some(caller), .. }) => Asker::User(caller.principal.clone()),
         };
         self.lines.entry(asker).or_default().push_back(asked);
         self.len += 1;

@@ -6,8 +6,8 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, Image, NameFilter, Operation, QuotaEntity, QuotaKey, Settings,
-    SubjectId, TopicConfig, Warrant,
+    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, NameFilter, Operation, QuotaEntity,
+    QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
 /// Their hashes are on record, so new kinds go at the end.
@@ -85,9 +85,10 @@ impl Subjects {
     }
 
     /// `None` unless another connection has decided any of them since the request's client was last present.
-    pub fn fence(&self, image: &Image, warrant: &Warrant, admin: &Admin) -> Option<Fenced> {
-        let decided_at = |&subject| image.fences.against(warrant.author, subject);
-        let index = self.undone.iter().map(decided_at).max().filter(|&index| index > warrant.present_at)?;
+    pub fn fence(&self, image: &Image, fencing_token: &FencingToken, admin: &Admin) -> Option<Fenced> {
+        let decided_at = |&subject| image.fences.against(fencing_token.author, subject);
+        let index =
+            self.undone.iter().map(decided_at).max().filter(|&index| index > fencing_token.present_at)?;
         Some(Fenced {
             admin: admin.clone(),
             index,

@@ -237,7 +237,9 @@ fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     // Metadata that was put back may have added them before, and a broker may still hold those logs.
     for (index, epoch) in added.clone().zip(epochs).filter(|&(_, epoch)| first > 0 && epoch.0 > 0) {
         let partition = shoal_base::PartitionId { topic: id, index };
-        draft.edit_lineage(partition, |lineage| lineage.add_election_without(epoch, (None, 0)));
+        draft.edit_election_history(partition, |election_history| {
+            election_history.add_election_without(epoch, (None, 0))
+        });
     }
     if assignment.by_hand {
         draft.push(Record::PartitionsPinned(id, added));

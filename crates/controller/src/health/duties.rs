@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Lag, Stall, Work, mark};
-use shoal_metadata::{Broker, Duty, Fitness, Partition, Replica};
+use shoal_metadata::{Broker, BrokerState, Fitness, Partition, Replica};
 
 use crate::brokers;
 use crate::budget::{self, Reaction};
@@ -37,20 +37,21 @@ pub fn relieve(draft: &mut Draft, demoted: &[BrokerId]) {
 }
 
 pub fn demote_for_stall(draft: &mut Draft, id: BrokerId, Stall { work, lasted, .. }: Stall) {
-    mark!("controller: a broker is demoted for its journal", if work == Work::Journal);
+    mark!("controller: a broker is demoted for its WAL", if work == Work::Wal);
     mark!("controller: a broker is demoted for its segments", if work == Work::Segments);
     mark!("controller: a broker is demoted for its reads", if work == Work::Reads);
     mark!("controller: a broker is demoted for its metadata disk", if work == Work::MetadataDisk);
     mark!("controller: a broker is demoted for lack of metadata", if work == Work::Metadata);
     let cause = format!("too slow at {} for {} s", work.in_words(), lasted.as_secs());
-    draft.set_duty(id, Duty::Demoted(work), cause);
+    draft.set_broker_state(id, BrokerState::Demoted(work), cause);
 }
 
 pub fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
-    let sidelined = draft.image().brokers().filter(|broker| broker.health.duty.is_sidelined()).count();
+    let sidelined =
+        draft.image().brokers().filter(|broker| broker.health.broker_state.is_sidelined()).count();
     if sidelined < draft.image().most_sidelined() && budget::spend(draft, Reaction::Lag) {
         mark!("controller: a broker lags");
-        draft.set_duty(id, Duty::Lagging(lag), lag.to_string());
+        draft.set_broker_state(id, BrokerState::Lagging(lag), lag.to_string());
         draft.note(format!("broker {id} lags: {lag}; writes do without it where they can"));
     }
 }
@@ -70,7 +71,7 @@ fn is_relieved(draft: &Draft, id: BrokerId) -> bool {
 
 /// Whether the broker began to lag just as a demotion cured another, which is still held down for it.
 fn has_inherited(draft: &Draft, id: BrokerId) -> bool {
-    let since = draft.image().broker(id).expect("its duty is on record").health.since;
+    let since = draft.image().broker(id).expect("its state is on record").health.since;
     let is_cured =
         |other: &Broker| other.fitness() == Fitness::HeldDown && other.health.lapses > LAPSES_IF_RELIEVED;
     draft
@@ -82,12 +83,12 @@ fn has_inherited(draft: &Draft, id: BrokerId) -> bool {
 pub fn readmit(draft: &mut Draft, id: BrokerId) {
     mark!("controller: a lagging broker is prompt again");
     let image = draft.image();
-    let broker = image.broker(id).expect("its duty is on record");
-    let mut health = broker.health.changed_to(Duty::Serving, draft.age());
+    let broker = image.broker(id).expect("its state is on record");
+    let mut health = broker.health.changed_to(BrokerState::Serving, draft.age());
     if !health.hold_down.is_zero() {
         if image.partitions().all(|(_, partition)| partition.replica(id).is_none()) {
             health.count_lapses(LAPSES_IF_EMPTIED, true);
-        } else if broker.health.duty.is_demoted()
+        } else if broker.health.broker_state.is_demoted()
             && draft.now() < draft.history.unchanged_for(broker, CURED_BY_RELIEF)
         {
             health.count_lapses(LAPSES_IF_RELIEVED, true);

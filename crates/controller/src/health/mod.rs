@@ -22,7 +22,7 @@ use std::time::Duration;
 use shoal_base::{
     BrokerId, HealthReport, Lag, Moment, PartitionId, Sender, Stall, Verdict, Work, long_pause, mark,
 };
-use shoal_metadata::{Broker, Budget, Duty, Image};
+use shoal_metadata::{Broker, BrokerState, Budget, Image};
 
 pub use self::duties::{can_elect_another, make_way_for_restarted, must_make_way};
 use self::evidence::{Evidence, FRESH, LATELY};
@@ -85,7 +85,7 @@ impl Health {
             let mut evidence = Evidence::default();
             evidence.incarnation = broker.incarnation();
             // What our predecessor knew is gone, so the probation begins anew.
-            evidence.blamed.note(now, broker.health.duty.lag().map(drop));
+            evidence.blamed.note(now, broker.health.broker_state.lag().map(drop));
             self.evidence.insert(broker.id(), evidence);
         }
         let evidence = self.evidence.get_mut(&broker.id()).expect("it was just added");
@@ -104,7 +104,7 @@ impl Health {
         if self.review_at.take_if(|at| *at <= now).is_none() {
             return Vec::new();
         }
-        for broker in image.brokers().filter(|broker| broker.health.duty.lag().is_some()) {
+        for broker in image.brokers().filter(|broker| broker.health.broker_state.lag().is_some()) {
             self.on(now, broker);
         }
         self.evidence.retain(|&id, it| {
@@ -136,7 +136,11 @@ impl Health {
             } else if !stall.is_serious() || seen_for < STAYS_STALLED || self.is_common(draft, id, stall) {
             } else if stall.is_total() && id != draft.history.me {
                 fence("its data thread has been stuck for 3 s");
-            } else if draft.image().duty(id).is_some_and(|duty| duty.can_be_demoted_for(stall.work)) {
+            } else if draft
+                .image()
+                .broker_state(id)
+                .is_some_and(|broker_state| broker_state.can_be_demoted_for(stall.work))
+            {
                 duties::demote_for_stall(draft, id, stall);
                 demoted.push(id);
             }
@@ -149,11 +153,10 @@ impl Health {
         // A shortage of CPU explains no late syncs of another's disk. Nor does a short stall explain a job that has hung
         // for several times as long, and that of a demoted voter has been found to be its own.
         let explains = |other: Stall| {
-            (other.work, stall.work) != (Work::DataThread, Work::Journal)
-                && stall.oldest_job < other.lasted * 3
+            (other.work, stall.work) != (Work::DataThread, Work::Wal) && stall.oldest_job < other.lasted * 3
         };
         let is_late = |voter: &BrokerId| {
-            !matches!(draft.image().duty(*voter), Some(Duty::Demoted(_)))
+            !matches!(draft.image().broker_state(*voter), Some(BrokerState::Demoted(_)))
                 && self.recent_stall(draft.now(), *voter).is_some_and(explains)
         };
         let others = self.voters.iter().copied().filter(|&voter| voter != id && draft.image().is_live(voter));
@@ -186,27 +189,28 @@ impl Health {
         let mut demoted = Vec::new();
         for (&id, evidence) in &mut self.evidence {
             let broker = image.broker(id).expect("evidence is of live brokers");
-            let duty = broker.health.duty;
+            let broker_state = broker.health.broker_state;
             let pause = evidence
                 .paused
                 .within(now, FRESH)
                 .filter(|_| !has_common_cause(&image, &late_or_paused, broker));
             // A broker that was late a moment before the others gets its copies back. One that was demoted stays out.
             let blame = evidence.late.within(now, FRESH);
-            let blame = blame.filter(|_| duty.is_demoted() || !has_common_cause(&image, &late, broker));
+            let blame =
+                blame.filter(|_| broker_state.is_demoted() || !has_common_cause(&image, &late, broker));
             if blame.is_some() {
                 evidence.blame();
             }
-            match (duty, blame, pause) {
-                (Duty::Serving, Some(lag), _) => duties::sideline(draft, id, lag),
+            match (broker_state, blame, pause) {
+                (BrokerState::Serving, Some(lag), _) => duties::sideline(draft, id, lag),
                 // A controller reads of its own pause only when that is over.
-                (Duty::Serving, None, Some(lag))
+                (BrokerState::Serving, None, Some(lag))
                     if is_pause_enough && is_long(lag) && id != draft.history.me =>
                 {
                     mark!("controller: a pause is taken for a stall");
                     duties::sideline(draft, id, lag)
                 }
-                (Duty::Lagging(_), Some(lag), _) => {
+                (BrokerState::Lagging(_), Some(lag), _) => {
                     let has_narrow_link = lag.took >= LONG_QUEUE
                         && lag.is_alone()
                         && evidence.troubled_for(now) >= Some(STAYS_QUEUED)
@@ -218,15 +222,15 @@ impl Health {
                         && budget::spend(draft, Reaction::Demotion { is_controller: id == draft.history.me })
                     {
                         mark!("controller: a broker is demoted for being slower than its peers");
-                        draft.set_duty(
+                        draft.set_broker_state(
                             id,
-                            Duty::Slow(lag),
+                            BrokerState::Slow(lag),
                             format!("too slow at answering its peers ({lag})"),
                         );
                         demoted.push(id);
                     }
                 }
-                (Duty::Lagging(_) | Duty::Slow(_), None, None) => {
+                (BrokerState::Lagging(_) | BrokerState::Slow(_), None, None) => {
                     let probation = broker.health.probation().max(2 * evidence.longest_gap);
                     if evidence.blamed.within(now, probation).is_none() && evidence.stall(now).is_none() {
                         duties::readmit(draft, id);

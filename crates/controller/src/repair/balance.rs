@@ -7,12 +7,12 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use shoal_base::PartitionId;
-use shoal_metadata::{Partition, Standing};
+use shoal_metadata::{Partition, ReplicaState};
 
 use super::load::Veto;
 use super::mover::{Mover, without};
 use crate::draft::Draft;
-use crate::layout::{SLACK, Seat, Seats, is_worth_evening};
+use crate::layout::{HostIndex, HostIndexes, SLACK, is_worth_evening};
 
 const REORDERS_PER_STEP: usize = 1000;
 
@@ -27,8 +27,9 @@ pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
     for topic in image.topics() {
         for (id, partition) in topic.partitions() {
             let group = mover.layout.seats(partition.brokers());
-            let is_whole = partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted)
-                && group.iter().all(|&seat| is_steady[seat]);
+            let is_whole =
+                partition.replicas.iter().all(|replica| replica.replica_state == ReplicaState::Trusted)
+                    && group.iter().all(|&seat| is_steady[seat]);
             if is_whole && !partition.is_moving() && !topic.pinned.contains(&id.index) {
                 whole.push((id, partition, group));
             }
@@ -55,14 +56,14 @@ pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
 }
 
 /// Keeps a copyset's partitions together, so a new broker gains few peers, but mixes the topics within it.
-fn by_copyset(id: PartitionId, group: &Seats) -> (u64, u64) {
+fn by_copyset(id: PartitionId, group: &HostIndexes) -> (u64, u64) {
     let mut members = group.clone();
     members.sort_unstable();
     (FxBuildHasher.hash_one(members), FxBuildHasher.hash_one(id))
 }
 
 /// Finds a better rack for a copy that shares one.
-fn spread(mover: &Mover, id: PartitionId, group: &[Seat]) -> Option<(Seat, Seat)> {
+fn spread(mover: &Mover, id: PartitionId, group: &[HostIndex]) -> Option<(HostIndex, HostIndex)> {
     let layout = &mover.layout;
     let crowded = group.iter().copied().filter(|&seat| layout.rack_mates(seat, group) > 1);
     let from = crowded.max_by_key(|&seat| (layout.rack_mates(seat, group), layout.hosts[seat].copies))?;
@@ -77,9 +78,9 @@ fn reorder(
     veto: &mut Veto,
     id: PartitionId,
     partition: &Partition,
-    group: &[Seat],
+    group: &[HostIndex],
 ) -> bool {
-    let firsts = |seat: Seat| mover.layout.hosts[seat].firsts;
+    let firsts = |seat: HostIndex| mover.layout.hosts[seat].firsts;
     let Some(&first) = group.first() else { return false };
     let idlest = group.iter().copied().min_by_key(|&seat| firsts(seat)).unwrap_or(first);
     let is_uneven = is_worth_evening(firsts(first), firsts(idlest))
@@ -99,14 +100,14 @@ fn reorder(
 struct Market {
     /// Hosts far below the cluster's fullest and near their rack's emptiest, in rising order. Were others
     /// to take too, a host that has just given would be filled again.
-    takers: Vec<Vec<Seat>>,
+    takers: Vec<Vec<HostIndex>>,
     /// The copies on steady hosts.
     totals: Vec<u32>,
 }
 
 impl Market {
     fn new(mover: &Mover) -> Self {
-        let copies = |seat: &Seat| mover.layout.hosts[*seat].copies;
+        let copies = |seat: &HostIndex| mover.layout.hosts[*seat].copies;
         let most = mover.racks.iter().flat_map(|rack| &rack.steady).map(copies).max().unwrap_or(0);
         let takers = mover.racks.iter().map(|rack| {
             let mut takers = rack.steady.clone();
@@ -126,7 +127,7 @@ impl Market {
     }
 
     /// A member of the group that can spare its copy, and a host that is short of one.
-    fn trade(&self, mover: &Mover, id: PartitionId, group: &[Seat]) -> Option<(Seat, Seat)> {
+    fn trade(&self, mover: &Mover, id: PartitionId, group: &[HostIndex]) -> Option<(HostIndex, HostIndex)> {
         if self.takers.iter().flatten().all(|&taker| mover.is_busy(taker)) {
             return None;
         }
@@ -141,7 +142,7 @@ impl Market {
                 if giver.copies <= mean - mean / SLACK {
                     continue;
                 }
-                let is_short = |seat: &&Seat| is_worth_evening(giver.copies, hosts[**seat].copies);
+                let is_short = |seat: &&HostIndex| is_worth_evening(giver.copies, hosts[**seat].copies);
                 for &to in self.takers[rack].iter().take_while(is_short) {
                     let skews_leaders = from == group[0] && giver.firsts <= hosts[to].firsts + 1;
                     if hosts[to].copies <= mean

@@ -5,7 +5,7 @@ use shoal_metadata::{Partition, Record};
 
 use super::mover::{Mover, without};
 use crate::draft::Draft;
-use crate::layout::Seat;
+use crate::layout::HostIndex;
 use crate::words;
 
 /// A warning ends only once the replicas would fit with so much of each disk to spare, since retention makes
@@ -44,7 +44,7 @@ pub fn review(draft: &mut Draft, mover: &Mover) {
 fn would_fit(
     draft: &Draft,
     mover: &Mover,
-    from: Seat,
+    from: HostIndex,
     replicas: &[(PartitionId, &Partition)],
     percent: u64,
 ) -> bool {

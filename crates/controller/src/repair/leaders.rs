@@ -4,7 +4,7 @@ use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
-use shoal_metadata::{Broker, Partition, Standing, Task};
+use shoal_metadata::{Broker, Partition, ReplicaState, Task};
 
 use super::{Alarm, STEADY_AFTER};
 use crate::draft::Draft;
@@ -18,14 +18,14 @@ const STEP_PER_BROKER: Threshold<u32> = threshold!("controller: leaders given to
 const STEP: usize = 4000;
 
 #[derive(Default)]
-pub struct Homecoming {
+pub struct PreferredElection {
     /// Partitions whose preferred replica could lead but does not: their version, and since when it has held.
     ready: FxHashMap<PartitionId, (u32, Moment)>,
     /// Since the last event.
     moved: usize,
 }
 
-impl Homecoming {
+impl PreferredElection {
     pub(super) fn step(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
         let image = draft.image().clone();
         let earlier = mem::take(&mut self.ready);
@@ -44,7 +44,9 @@ impl Homecoming {
         let mut moved = 0;
         for (id, partition) in image.partitions() {
             let first = *partition.preferred();
-            if partition.leader.is_none_or(|it| it == first.broker) || first.standing != Standing::Trusted {
+            if partition.leader.is_none_or(|it| it == first.broker)
+                || first.replica_state != ReplicaState::Trusted
+            {
                 continue;
             }
             let Some(candidate) = draft.candidate(first.broker).filter(|it| it.fitness.may(Task::TakeOnWork))

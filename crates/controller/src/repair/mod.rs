@@ -16,9 +16,9 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, PartitionId, Sender, Threshold, earliest, threshold};
-use shoal_metadata::{Broker, BrokerHealth, Duty, Image, Record, Task, UsageReport};
+use shoal_metadata::{Broker, BrokerHealth, BrokerState, Image, Record, Task, UsageReport};
 
-use self::leaders::Homecoming;
+use self::leaders::PreferredElection;
 use self::load::LoadBalancer;
 pub use self::load::{LoadMoves, Samples};
 use self::mover::Mover;
@@ -50,7 +50,7 @@ pub struct Repair {
     due: Option<Moment>,
     pause: Duration,
     giving_way_since: Option<Moment>,
-    homecoming: Homecoming,
+    preferred_election: PreferredElection,
     recall: Recall,
     pub samples: Samples,
     pub load: LoadBalancer,
@@ -89,13 +89,13 @@ impl Alarm {
 
 impl Repair {
     pub fn new(now: Moment) -> Self {
-        let (homecoming, recall, samples, load, told_lost, told_empty) = Default::default();
+        let (preferred_election, recall, samples, load, told_lost, told_empty) = Default::default();
         let due = Some(now + PAUSE);
         Self {
             due,
             pause: PAUSE,
             giving_way_since: None,
-            homecoming,
+            preferred_election,
             recall,
             samples,
             load,
@@ -161,7 +161,7 @@ impl Repair {
         let mut alarm = Alarm { now, next: None };
         end_hold_downs(draft, &mut alarm);
         self.move_copies(draft, &mut alarm);
-        self.homecoming.step(draft, &mut alarm);
+        self.preferred_election.step(draft, &mut alarm);
         self.dismiss_drained(draft, &mut alarm);
 
         let partitions = draft.image().partition_count();
@@ -173,9 +173,9 @@ impl Repair {
         let image = draft.image().clone();
         let wait = image.settings().rebuild_after;
         // One that lags, and is still held down after a demotion, is not demoted again.
-        let is_out = |it: &Broker| match it.health.duty {
-            Duty::Lagging(_) => !it.health.hold_down.is_zero(),
-            duty => !duty.is_live() || duty.is_demoted(),
+        let is_out = |it: &Broker| match it.health.broker_state {
+            BrokerState::Lagging(_) => !it.health.hold_down.is_zero(),
+            broker_state => !broker_state.is_live() || broker_state.is_demoted(),
         };
         let out = image.brokers().filter(|broker| !broker.draining && is_out(broker));
         let lost = out.filter(|broker| alarm.has_lasted(draft, broker, wait));
@@ -248,7 +248,7 @@ impl Repair {
 
 fn end_hold_downs(draft: &mut Draft, alarm: &mut Alarm) {
     let image = draft.image().clone();
-    for broker in image.brokers().filter(|broker| broker.health.duty == Duty::Serving) {
+    for broker in image.brokers().filter(|broker| broker.health.broker_state == BrokerState::Serving) {
         let wait = broker.health.hold_down;
         if !wait.is_zero() && alarm.has_lasted(draft, broker, wait) {
             draft

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, PartitionId, Threshold, mark, threshold};
-use shoal_metadata::{Broker, Image, Motion, Partition, Task, Topic};
+use shoal_metadata::{Broker, Image, Partition, ReassignmentRole, Task, Topic};
 
 use super::recall::is_pinned;
 use super::room::Room;
 use crate::budget::{self, Reaction};
 use crate::draft::Draft;
-use crate::layout::{Layout, Seat, Seats};
+use crate::layout::{HostIndex, HostIndexes, Layout};
 use crate::reassignment;
 
 /// A few seconds' work for a fast disk, so that it has more to do until the next survey. The brokers set the speed themselves.
@@ -26,7 +26,7 @@ pub struct Rack {
     /// Its brokers that are not draining. Those that are down count: their rack is expected back.
     size: usize,
     /// Those that may be given copies.
-    pub steady: Vec<Seat>,
+    pub steady: Vec<HostIndex>,
 }
 
 /// What is on its way to one broker.
@@ -68,7 +68,10 @@ impl<'a> Mover<'a> {
         }
         let (mut arrivals, mut in_flight) = (vec![Arrivals::default(); layout.hosts.len()], 0);
         for (id, partition) in image.partitions().filter(|(_, partition)| partition.is_moving()) {
-            let arriving = partition.replicas.iter().filter(|replica| replica.motion == Motion::Arriving);
+            let arriving = partition
+                .replicas
+                .iter()
+                .filter(|replica| replica.reassignment_role == ReassignmentRole::Arriving);
             for seat in layout.seats(arriving.map(|replica| replica.broker)) {
                 arrivals[seat].add(room.size(id));
             }
@@ -112,22 +115,22 @@ impl<'a> Mover<'a> {
         self.in_flight >= MOVES_IN_FLIGHT.get()
     }
 
-    pub fn is_busy(&self, seat: Seat) -> bool {
+    pub fn is_busy(&self, seat: HostIndex) -> bool {
         let Arrivals { count, bytes } = self.arrivals[seat];
         mark!("controller: a move waits for the bytes that are arriving", if bytes >= BYTES_PER_BROKER.get());
         count >= ARRIVALS_PER_BROKER.get() || bytes >= BYTES_PER_BROKER.get()
     }
 
     pub fn is_steady(&self, broker: BrokerId) -> bool {
-        let is_steady = |&seat: &Seat| self.racks[self.layout.hosts[seat].rack].steady.contains(&seat);
+        let is_steady = |&seat: &HostIndex| self.racks[self.layout.hosts[seat].rack].steady.contains(&seat);
         self.layout.seats([broker]).iter().any(is_steady)
     }
 
-    pub fn has_room(&self, id: PartitionId, seat: Seat) -> bool {
+    pub fn has_room(&self, id: PartitionId, seat: HostIndex) -> bool {
         self.room.fits(id, self.layout.hosts[seat].id)
     }
 
-    pub fn is_shunned(&self, id: PartitionId, seat: Seat) -> bool {
+    pub fn is_shunned(&self, id: PartitionId, seat: HostIndex) -> bool {
         self.shunned.contains(&(id, self.layout.hosts[seat].id))
     }
 
@@ -157,7 +160,7 @@ impl<'a> Mover<'a> {
     /// So one of them is replaced at once, unless a person placed the partition.
     pub fn relieve(&mut self, draft: &mut Draft) {
         let image = draft.image().clone();
-        if image.brokers().filter(|broker| broker.health.duty.is_demoted()).count() < 2 {
+        if image.brokers().filter(|broker| broker.health.broker_state.is_demoted()).count() < 2 {
             return;
         }
         for topic in image.topics() {
@@ -184,7 +187,7 @@ impl<'a> Mover<'a> {
         draft: &mut Draft,
         id: PartitionId,
         partition: &Partition,
-        mut leavers: impl Iterator<Item = Seat>,
+        mut leavers: impl Iterator<Item = HostIndex>,
     ) {
         let refuge = |from| self.refuge(id, &self.layout.seats(partition.destination()), from);
         if let Some((from, to)) = leavers.find_map(|from| Some((from, refuge(from)?))) {
@@ -223,11 +226,11 @@ impl<'a> Mover<'a> {
     }
 
     /// The best host with room that could take the place of `from` in the group.
-    pub fn refuge(&self, id: PartitionId, group: &[Seat], from: Seat) -> Option<Seat> {
+    pub fn refuge(&self, id: PartitionId, group: &[HostIndex], from: HostIndex) -> Option<HostIndex> {
         self.host_beside(id, &without(group, from), group)
     }
 
-    fn host_beside(&self, id: PartitionId, rest: &[Seat], group: &[Seat]) -> Option<Seat> {
+    fn host_beside(&self, id: PartitionId, rest: &[HostIndex], group: &[HostIndex]) -> Option<HostIndex> {
         let hosts = self.best_racks(rest).flat_map(|rack| &self.racks[rack].steady).copied();
         let free =
             hosts.filter(|&seat| !self.is_busy(seat) && !group.contains(&seat) && self.has_room(id, seat));
@@ -241,7 +244,7 @@ impl<'a> Mover<'a> {
     }
 
     /// The racks where one more copy would have the fewest of the `rest` beside it.
-    pub fn best_racks(&self, rest: &[Seat]) -> impl Iterator<Item = usize> {
+    pub fn best_racks(&self, rest: &[HostIndex]) -> impl Iterator<Item = usize> {
         let crowd = move |rack: usize| {
             let members =
                 || rest.iter().map(|&seat| &self.layout.hosts[seat]).filter(|host| host.rack == rack);
@@ -257,8 +260,8 @@ impl<'a> Mover<'a> {
         draft: &mut Draft,
         id: PartitionId,
         partition: &Partition,
-        from: Seat,
-        to: Seat,
+        from: HostIndex,
+        to: HostIndex,
     ) {
         self.redirect(draft, id, partition, |seat| if seat == from { to } else { seat });
         self.count_move(id, partition, to);
@@ -266,11 +269,16 @@ impl<'a> Mover<'a> {
 
     /// Sends a partition back to where its move began. Each old replica gets back its place in the order.
     pub fn call_off(&mut self, draft: &mut Draft, id: PartitionId, partition: &Partition) {
-        let with =
-            |motion| partition.replicas.iter().filter(move |it| it.motion == motion).map(|it| it.broker);
-        let (mut origin, mut leavers) = (Vec::new(), with(Motion::Leaving));
+        let with = |reassignment_role| {
+            partition
+                .replicas
+                .iter()
+                .filter(move |it| it.reassignment_role == reassignment_role)
+                .map(|it| it.broker)
+        };
+        let (mut origin, mut leavers) = (Vec::new(), with(ReassignmentRole::Leaving));
         for broker in partition.destination() {
-            if with(Motion::Arriving).any(|arrival| arrival == broker) {
+            if with(ReassignmentRole::Arriving).any(|arrival| arrival == broker) {
                 self.room.release(id, broker);
                 origin.extend(leavers.next());
             } else {
@@ -299,7 +307,7 @@ impl<'a> Mover<'a> {
         reassignment::begin(draft, id, partition, &destination);
     }
 
-    fn count_move(&mut self, id: PartitionId, partition: &Partition, to: Seat) {
+    fn count_move(&mut self, id: PartitionId, partition: &Partition, to: HostIndex) {
         assert!(self.has_room(id, to), "a move has room before it begins");
         self.room.book(id, self.layout.hosts[to].id);
         self.arrivals[to].add(self.room.size(id));
@@ -313,16 +321,16 @@ impl<'a> Mover<'a> {
         draft: &mut Draft,
         id: PartitionId,
         partition: &Partition,
-        new: impl Fn(Seat) -> Seat,
+        new: impl Fn(HostIndex) -> HostIndex,
     ) {
         let before = self.layout.seats(partition.destination());
-        let after: Seats = before.iter().map(|&seat| new(seat)).collect();
+        let after: HostIndexes = before.iter().map(|&seat| new(seat)).collect();
         self.layout.remove(&before);
         self.layout.add(&after);
         reassignment::begin(draft, id, partition, &self.layout.brokers(&after));
     }
 }
 
-pub fn without(group: &[Seat], leaver: Seat) -> Seats {
+pub fn without(group: &[HostIndex], leaver: HostIndex) -> HostIndexes {
     group.iter().copied().filter(|&seat| seat != leaver).collect()
 }

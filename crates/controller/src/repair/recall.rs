@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, PartitionId, mark};
-use shoal_metadata::{Duty, Image, Motion, Partition, Standing};
+use shoal_metadata::{BrokerState, Image, Partition, ReassignmentRole, ReplicaState};
 
 use super::mover::Mover;
 use crate::draft::Draft;
@@ -68,11 +68,12 @@ impl Recall {
         let is_gone = |id| lost.contains(&id) || image.broker(id).is_none_or(|broker| broker.draining);
         let mut recalled = BTreeMap::<_, Vec<_>>::new();
         for (id, partition) in image.partitions().filter(|(_, it)| it.is_moving() && it.leader.is_some()) {
-            let is_full = |to| image.broker(to).is_some_and(|broker| broker.health.duty == Duty::Full);
+            let is_full =
+                |to| image.broker(to).is_some_and(|broker| broker.health.broker_state == BrokerState::Full);
             let is_rebuild = !is_pinned(&image, id) && leavers(partition).any(is_gone);
             let stands_in = |to: &BrokerId| is_rebuild || earlier.contains(&(id, *to));
             let is_back = |from| {
-                partition.replica(from).is_some_and(|it| it.standing == Standing::Trusted)
+                partition.replica(from).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
                     && mover.is_steady(from)
             };
             let is_cut_off =
@@ -121,7 +122,8 @@ impl Recall {
 
 /// The brokers whose replicas have yet to catch up.
 fn awaited(partition: &Partition) -> impl Iterator<Item = BrokerId> {
-    let arriving = partition.replicas.iter().filter(|replica| replica.motion == Motion::Arriving);
+    let arriving =
+        partition.replicas.iter().filter(|replica| replica.reassignment_role == ReassignmentRole::Arriving);
     arriving.filter(|replica| !replica.is_in_sync()).map(|replica| replica.broker)
 }
 
@@ -129,7 +131,7 @@ fn leavers(partition: &Partition) -> impl Iterator<Item = BrokerId> {
     partition
         .replicas
         .iter()
-        .filter(|replica| replica.motion == Motion::Leaving)
+        .filter(|replica| replica.reassignment_role == ReassignmentRole::Leaving)
         .map(|replica| replica.broker)
 }
 

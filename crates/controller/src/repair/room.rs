@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{DiskUsage, Image, Motion};
+use shoal_metadata::{DiskUsage, Image, ReassignmentRole};
 
 use super::load::Samples;
 
@@ -54,9 +54,11 @@ impl<'a> Room<'a> {
             for (partition, sample) in topic.partitions.iter().zip(samples.of_topic(topic.id)) {
                 for replica in &partition.replicas {
                     let Some(disk) = disks.get_mut(&replica.broker) else { continue };
-                    match replica.motion {
-                        Motion::Arriving => disk.arriving += sample.size.unwrap_or(0),
-                        Motion::Staying | Motion::Leaving => disk.present += sample.size.unwrap_or(0),
+                    match replica.reassignment_role {
+                        ReassignmentRole::Arriving => disk.arriving += sample.size.unwrap_or(0),
+                        ReassignmentRole::Staying | ReassignmentRole::Leaving => {
+                            disk.present += sample.size.unwrap_or(0)
+                        }
                     }
                 }
             }

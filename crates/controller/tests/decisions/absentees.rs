@@ -121,7 +121,7 @@ fn a_promise_that_was_recalled_outlasts_a_broker_that_is_gone() {
         tell(&mut world, 1, 0, 10);
         tell(&mut world, 3, 0, 9);
         assert_eq!(world.show(), "1* 2? 3?");
-        assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), 7);
+        assert_eq!(world.image.election_history(P).map_or(0, |it| it.forgotten_promise), 7);
     }
 }
 
@@ -148,7 +148,7 @@ fn a_broker_is_gone_only_for_the_absence_that_was_meant() {
 }
 
 #[test]
-fn an_heir_keeps_its_standing_but_not_its_epoch() {
+fn an_heir_keeps_its_replica_state_but_not_its_epoch() {
     let mut world = world();
     world.resume(1);
     assert_eq!((world.show().as_str(), world.p().epoch.0), ("1 2* 3", 1));

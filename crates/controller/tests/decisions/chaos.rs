@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Admin, LogReport, Partition, Request, Standing};
+use shoal_metadata::{Admin, LogReport, Partition, ReplicaState, Request};
 
 use crate::world::{P, World, ids};
 
@@ -161,7 +161,7 @@ impl Chaos {
             assert!(partition.brokers().all(|broker| image.broker(broker).is_some()));
             assert!(partition.in_sync().filter(|&member| !self.holds_all(id, member)).count() <= 1);
             let trusted =
-                || partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+                || partition.replicas.iter().filter(|replica| replica.replica_state == ReplicaState::Trusted);
             assert!(trusted().all(|replica| self.holds_all(id, replica.broker)), "{id} lost a write");
             match partition.leader {
                 Some(leader) => assert!(image.is_live(leader)),

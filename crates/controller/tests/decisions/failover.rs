@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
-use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};
+use shoal_metadata::{
+    Admin, BrokerState, Delta, LogReport, NewPartitions, Partition, Record, Request, Unreadable,
+};
 
 use crate::world::{P, World, ids};
 
@@ -188,7 +190,7 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
             world.send(broker, Request::ReportLogs(vec![report]));
         }
         assert_eq!(world.show(), shown);
-        assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), owed);
+        assert_eq!(world.image.election_history(P).map_or(0, |it| it.forgotten_promise), owed);
     }
 }
 
@@ -219,7 +221,7 @@ fn a_promise_that_was_recalled_outlasts_later_elections() {
                 world.wait(wait);
             }
             assert_eq!(world.show(), "1* 2? 3?");
-            assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), 7);
+            assert_eq!(world.image.election_history(P).map_or(0, |it| it.forgotten_promise), 7);
         }
     }
 }
@@ -449,7 +451,7 @@ fn a_broker_that_handed_over_needs_a_new_registration() {
     world.send(1, Request::HandOver);
     world.send(1, Request::Return);
     assert_eq!(world.show(), "1- 2* 3");
-    assert_eq!(world.image.broker(BrokerId(1)).unwrap().health.duty, Duty::Stopped);
+    assert_eq!(world.image.broker(BrokerId(1)).unwrap().health.broker_state, BrokerState::Stopped);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, HealthReport, Lag, LatePeer, Lateness, PeerHealth};
-use shoal_metadata::{BrokerHealth, Duty, Fitness};
+use shoal_metadata::{BrokerHealth, BrokerState, Fitness};
 
 use crate::traffic::Traffic;
 use crate::world::{P, World};
@@ -33,7 +33,7 @@ impl World {
     }
 
     fn await_probation(&mut self, broker: i32) {
-        while self.health(broker).duty != Duty::Serving {
+        while self.health(broker).broker_state != BrokerState::Serving {
             self.wait(10);
         }
     }
@@ -102,7 +102,7 @@ fn one_that_is_held_down_is_not_demoted_again() {
     world.await_probation(4);
     world.run(10);
     world.find_slow(4);
-    assert_eq!(world.health(4).duty, Duty::Lagging(LAG));
+    assert_eq!(world.health(4).broker_state, BrokerState::Lagging(LAG));
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
     let mut world = nine();
     let lags = (0..100).take_while(|turn| {
         world.find(turn % 9, Lateness::Overdue, 0);
-        let lagged = world.health(turn % 9).duty != Duty::Serving;
+        let lagged = world.health(turn % 9).broker_state != BrokerState::Serving;
         world.await_probation(turn % 9);
         lagged
     });
@@ -141,7 +141,7 @@ fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
     assert_eq!(world.leads(5), 0);
     world.run_with_elections(280);
     world.find_slow(4);
-    assert_eq!(world.health(4).duty, Duty::Serving);
+    assert_eq!(world.health(4).broker_state, BrokerState::Serving);
     world.run_with_elections(40);
     world.find_slow(4);
     assert_eq!(world.leads(4), 0);
@@ -154,9 +154,9 @@ fn pauses_that_turn_out_to_be_stalls_draw_on_a_third_of_the_budget() {
     // Broker 0 is the controller, whose own pause draws no reaction.
     let early_lags = (1..9).cycle().take(100).take_while(|&broker| {
         world.find(broker, Lateness::Paused, 0);
-        let lagged = world.health(broker).duty != Duty::Serving;
+        let lagged = world.health(broker).broker_state != BrokerState::Serving;
         world.find(broker, Lateness::Overdue, 0);
-        assert_eq!(world.health(broker).duty, Duty::Lagging(LAG));
+        assert_eq!(world.health(broker).broker_state, BrokerState::Lagging(LAG));
         world.await_probation(broker);
         lagged
     });
@@ -172,6 +172,6 @@ fn a_broker_that_one_partition_swamps_is_not_demoted() {
         traffic.run(&mut world, 4);
         let leader = world.p().leader.unwrap().0;
         world.find_slow(leader);
-        assert_eq!(world.health(leader).duty.is_demoted(), is_demoted);
+        assert_eq!(world.health(leader).broker_state.is_demoted(), is_demoted);
     }
 }

@@ -1,4 +1,4 @@
-//! Balancing by load. The figures in the journal come from
+//! Balancing by load. The figures in the WAL come from
 //! `cargo test -p shoal-controller load::figures -- --include-ignored --nocapture --test-threads 1`.
 
 use std::mem;
@@ -216,12 +216,12 @@ fn neither_a_new_controller_nor_a_quiet_night_nor_a_restart_undoes_it() {
 #[test]
 fn a_broker_that_is_demoted_or_late_is_given_nothing() {
     let (mut world, mut traffic) = nine_skewed();
-    let stall = Stall::of_job(Work::Journal, std::time::Duration::from_secs(5));
+    let stall = Stall::of_job(Work::Wal, std::time::Duration::from_secs(5));
     for _ in 0..6 {
         world.wait(500);
         world.report_health(5, &HealthReport { stall, ..HealthReport::default() });
     }
-    assert!(world.image.duty(BrokerId(5)).unwrap().is_demoted());
+    assert!(world.image.broker_state(BrokerId(5)).unwrap().is_demoted());
     traffic.stalled.insert(BrokerId(6));
     let theirs = |world: &World| {
         let roles = |(id, partition): (PartitionId, &Partition)| {
@@ -370,7 +370,7 @@ proptest! {
         traffic.run(&mut world, 300);
         prop_assert!(traffic.led(&world).most <= busiest.max(1.15) * 1.05);
         prop_assert_eq!(diversity(&world), racks);
-        // Noise may take a broker that is just short of pressed over the line at any time, unless an episode
+        // Noise may take a broker that is just short of hot over the line at any time, unless an episode
         // has already done all that it could.
         let ending = world.image.events().rfind(|event| event.text.contains(" for their load"));
         if ending.is_some_and(|event| event.text.contains("the busiest broker")) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Admin, Motion, NewPartitions, RefusalKind, Request, Topic};
+use shoal_metadata::{Admin, NewPartitions, ReassignmentRole, RefusalKind, Request, Topic};
 
 use crate::world::{P, World, ids};
 
@@ -110,7 +110,7 @@ fn a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time() {
     assert_eq!(world.copies_begun, 0);
     world.wait(60_000);
     let replicas = world.image.partitions().flat_map(|(_, partition)| &partition.replicas);
-    let arriving = replicas.filter(|replica| replica.motion == Motion::Arriving);
+    let arriving = replicas.filter(|replica| replica.reassignment_role == ReassignmentRole::Arriving);
     assert_eq!(world.spread(arriving.map(|replica| replica.broker)).most, 8);
     world.run_to_rest();
     assert_whole(&world, 3);

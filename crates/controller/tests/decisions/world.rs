@@ -11,7 +11,7 @@ use shoal_base::{
 use shoal_controller::Controller;
 use shoal_metadata::{
     Admin, AgeClock, Delta, DiskMark, DiskUsage, Endpoint, Image, InSyncProposal, LogDisk, LogReport,
-    NewPartitions, Partition, Record, RefusalKind, Registration, Request, Standing, Usage, UsageReport,
+    NewPartitions, Partition, Record, RefusalKind, Registration, ReplicaState, Request, Usage, UsageReport,
 };
 
 /// The first partition of the first topic.
@@ -187,7 +187,7 @@ impl World {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (id, partition) in self.image.partitions() {
             let mut doubted =
-                partition.replicas.iter().filter(|replica| replica.standing != Standing::Trusted);
+                partition.replicas.iter().filter(|replica| replica.replica_state != ReplicaState::Trusted);
             if let Some(leader) = partition.leader
                 && doubted.any(|replica| self.image.is_live(replica.broker))
             {
@@ -202,7 +202,7 @@ impl World {
     /// Every trusted replica whose word a move waits for has read its copy through.
     pub fn queue_verifications(&mut self) {
         for (id, partition) in self.image.clone().partitions().filter(|(_, it)| it.is_narrowing()) {
-            let trusted = partition.replicas.iter().filter(|it| it.standing == Standing::Trusted);
+            let trusted = partition.replicas.iter().filter(|it| it.replica_state == ReplicaState::Trusted);
             for replica in trusted.filter(|it| partition.awaits_word_of(it.broker)) {
                 self.queue(replica.broker.0, Request::ReportVerified(vec![(id, partition.version)]));
             }
@@ -353,9 +353,11 @@ impl World {
     pub fn show(&self) -> String {
         let shown = self.p().replicas.iter().map(|replica| {
             let lead = if self.p().leader == Some(replica.broker) { "*" } else { "" };
-            let (standing, motion) =
-                (["", "?", "-"][replica.standing as usize], ["", "+", ">"][replica.motion as usize]);
-            format!("{}{lead}{standing}{motion}", replica.broker)
+            let (replica_state, reassignment_role) = (
+                ["", "?", "-"][replica.replica_state as usize],
+                ["", "+", ">"][replica.reassignment_role as usize],
+            );
+            format!("{}{lead}{replica_state}{reassignment_role}", replica.broker)
         });
         shown.collect::<Vec<_>>().join(" ")
     }
@@ -417,7 +419,7 @@ fn check_change(before: &Partition, after: &Partition, is_forced: bool, unix_ms:
     if before.leader != after.leader || removed {
         let winner = after.leader.and_then(|leader| before.replica(leader));
         let by_date = LeaderEpoch::at_date(unix_ms);
-        let expected = match winner.is_some_and(|it| it.standing != Standing::Trusted) {
+        let expected = match winner.is_some_and(|it| it.replica_state != ReplicaState::Trusted) {
             _ if is_forced => before.epoch.max(by_date).0 + FORCED_EPOCH_STEP,
             true => by_date.0.max(before.epoch.0 + 1),
             false => before.epoch.0 + 1,
@@ -426,6 +428,10 @@ fn check_change(before: &Partition, after: &Partition, is_forced: bool, unix_ms:
     }
     assert!(after.epoch >= before.epoch);
     assert_eq!(after.brokers().collect::<BTreeSet<_>>().len(), after.replicas.len());
-    assert!(after.in_sync().count() >= after.least_in_sync(), "{before:?} to {after:?}");
-    assert!(after.leader.is_none_or(|leader| after.replica(leader).unwrap().standing == Standing::Trusted));
+    assert!(after.in_sync().count() >= after.lowest_min_isr(), "{before:?} to {after:?}");
+    assert!(
+        after
+            .leader
+            .is_none_or(|leader| after.replica(leader).unwrap().replica_state == ReplicaState::Trusted)
+    );
 }

@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, Stall};
-use shoal_metadata::{Duty, Image};
+use shoal_metadata::{BrokerState, Image};
 
 use crate::jury::Testimony;
 use crate::machines::Machines;
@@ -118,10 +118,10 @@ impl Witness {
         self.racks.values_mut().for_each(|rack| rack.members.clear());
         for broker in image.brokers().filter(|broker| broker.id() != self.me.id) {
             let watch = self.watches.entry(broker.id()).or_insert_with(|| Watch::new(broker));
-            if watch.is_live() && broker.health.duty == Duty::Fenced {
+            if watch.is_live() && broker.health.broker_state == BrokerState::Fenced {
                 self.machines.handle_fenced(now, watch.machine());
             }
-            watch.set_duty(broker.health.duty);
+            watch.set_broker_state(broker.health.broker_state);
             watch.is_voter = voters.contains(&broker.id());
             if broker.is_live() {
                 // Witnesses start their rounds at different brokers, so that together they find a failure sooner.

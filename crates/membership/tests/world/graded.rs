@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, HealthReport, Incarnation, Moment, Now, Sender, Stall, Verdict, Work, earliest};
 use shoal_controller::Controller;
 use shoal_membership::{Membership, Output, Way};
-use shoal_metadata::{AgeClock, Delta, Duty, Endpoint, Image, Record, Registration, Settings};
+use shoal_metadata::{AgeClock, BrokerState, Delta, Endpoint, Image, Record, Registration, Settings};
 
 use super::{Action, Detector, Input, Layout, World, ms};
 
@@ -119,8 +119,8 @@ impl Graded {
         })));
     }
 
-    pub fn set_duty(&mut self, id: BrokerId, duty: Duty) {
-        let health = self.image.broker(id).unwrap().health.changed_to(duty, Duration::ZERO);
+    pub fn set_broker_state(&mut self, id: BrokerId, broker_state: BrokerState) {
+        let health = self.image.broker(id).unwrap().health.changed_to(broker_state, Duration::ZERO);
         self.commit(Record::HealthChanged(id, health.into()));
     }
 
@@ -135,7 +135,7 @@ impl Detector for Graded {
     fn handle(&mut self, now: Moment, broker: usize, input: Input<Self::Message>) {
         let Broker { membership, disk_hung, reported, .. } = &mut self.brokers[broker];
         let stall = disk_hung.filter(|&(since, time)| now - since < time).map(|(since, _)| now - since);
-        let stall = stall.and_then(|age| Stall::of_job(Work::Journal, age));
+        let stall = stall.and_then(|age| Stall::of_job(Work::Wal, age));
         membership.set_stall(stall);
         if reported.map_or(stall.is_some(), |at| now - at >= ms(200) || stall.is_none()) {
             *reported = stall.map(|_| now);
@@ -206,7 +206,7 @@ impl Detector for Graded {
                 Output::Verdict(Verdict { brokers: dead, .. }) => {
                     assert_eq!(number, self.controller);
                     for &(id, _) in &dead {
-                        self.set_duty(id, Duty::Fenced);
+                        self.set_broker_state(id, BrokerState::Fenced);
                     }
                     actions.push(Action::Condemn(dead.iter().map(|(id, _)| id.0 as usize).collect()));
                     actions.push(Action::Broadcast);
@@ -217,9 +217,9 @@ impl Detector for Graded {
                     office.handle_health(clock(now), &self.image, &self.voters, from, &report);
                     for record in office.decide(clock(now), &self.image).records {
                         if let Record::HealthChanged(id, health) = record
-                            && health.duty.is_demoted()
+                            && health.broker_state.is_demoted()
                         {
-                            self.set_duty(id, health.duty);
+                            self.set_broker_state(id, health.broker_state);
                             actions.extend([Action::Condemn(vec![id.0 as usize]), Action::Broadcast]);
                         }
                     }

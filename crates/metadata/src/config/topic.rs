@@ -8,7 +8,7 @@ use shoal_records::{Codec, Compression};
 
 use super::ConfigKind::{Boolean, Double, Int, List, Long, Text};
 use super::{ConfigKey, Parsed, at_least, between, boolean, in_range, limit, millis, one_of, set_all};
-use crate::{Motion, Partition, Refusal};
+use crate::{Partition, ReassignmentRole, Refusal};
 
 const FOREVER: &str = "9223372036854775807";
 /// A batch must fit in a frame between brokers, with room to spare.
@@ -75,8 +75,12 @@ impl TopicConfig {
 
     /// The fewest in-sync replicas that take a write. As in Kafka, no more are asked for than the partition has copies.
     pub fn min_in_sync_of(&self, partition: &Partition) -> usize {
-        let copies = partition.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count();
-        self.min_in_sync.min(copies).max(partition.least_in_sync())
+        let copies = partition
+            .replicas
+            .iter()
+            .filter(|replica| replica.reassignment_role != ReassignmentRole::Arriving)
+            .count();
+        self.min_in_sync.min(copies).max(partition.lowest_min_isr())
     }
 
     /// What a batch of another codec is turned into. `None` if batches are stored as they were sent.

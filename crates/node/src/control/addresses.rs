@@ -11,14 +11,14 @@
 //! Two more guard against accidents:
 //!
 //! 4. A broker does not add an address that it does not own yet until a probe has found nobody else there.
-//! 5. A broker looks for its own address at every checkup. If that is gone it adds it again, and meanwhile counts as stalled.
+//! 5. A broker looks for its own address at every health check. If that is gone it adds it again, and meanwhile counts as stalled.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Stall, Work, earliest, mark};
-use shoal_metadata::{Duty, Image, Registration, Request};
+use shoal_metadata::{BrokerState, Image, Registration, Request};
 use shoal_status::Floating;
 
 /// The driver ends a job that takes longer, and reports that it failed.
@@ -37,7 +37,7 @@ const AWAIT_FORMER_HOLDERS: Duration = ADDRESS_JOB_LIMIT.saturating_add(Duration
 /// A broker that cannot add its own address leaves it to the heir for so long, and twice as long each time.
 const FIRST_PAUSE_IN_CLAIMS: Duration = Duration::from_secs(4);
 /// A broker is a last choice as an heir for so long after a job has failed. It is longer than the longest pause
-/// and a job that hangs, so that a broken hook does not look mended between two repeats.
+/// and a job that hangs, so that a broken hook does not look repaired between two repeats.
 const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(45);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// This does not count a job for the broker's own address, which waits for no other.
@@ -303,7 +303,7 @@ impl Addresses {
 
     /// `AddedIn` means that clients reach this machine at its own address, and that no live run is about to
     /// draw them away again. One that is fenced, has died or receives no metadata cannot be waited for, and rules 2 and 3
-    /// mend what it does.
+    /// repair what it does.
     pub fn own_address(&self, now: Moment, image: &Image) -> OwnAddress {
         let address = self.own.and_then(|ip| self.addresses.get(&ip)).filter(|address| address.is_reached);
         match address {
@@ -321,7 +321,8 @@ impl Addresses {
 
     fn live_former_holder(&self, image: &Image) -> Option<BrokerId> {
         let mut former = image.floating_ip(self.own?)?.former_holders.iter();
-        let can_answer = |id| image.is_live(id) && image.duty(id) != Some(Duty::Demoted(Work::Metadata));
+        let can_answer =
+            |id| image.is_live(id) && image.broker_state(id) != Some(BrokerState::Demoted(Work::Metadata));
         former.find(|&&(id, run)| can_answer(id) && image.is_current(id, run)).map(|&(id, _)| id)
     }
 
@@ -363,7 +364,7 @@ impl Addresses {
         }
     }
 
-    /// The waits of [`Self::own_address`] and the age of a failure are left to the checkups, twice a second.
+    /// The waits of [`Self::own_address`] and the age of a failure are left to the health checks, twice a second.
     pub fn deadline(&self) -> Option<Moment> {
         let jobs = self.addresses.iter().filter_map(|(&ip, address)| self.next_job(ip, address));
         earliest([jobs.map(|(at, _)| at).min(), self.asked.as_ref().map(|&(_, at)| at + ASK_AGAIN)])

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender, Version, decode, decode_next, encode};
-use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
+use shoal_metadata::{Admin, FencingToken, Reply, Request, UsageReport};
 use shoal_quorum::Site;
 
-use super::echoes::Echo;
+use super::read_indexes::ReadIndex;
 use super::tickles::ClientList;
 use super::{ControlOutput, ControlPlane};
 
@@ -31,9 +31,9 @@ pub struct Envelope {
 pub enum Letter {
     Quorum(shoal_quorum::Message),
     Request(Request),
-    Admin(Errand, Admin, Option<Warrant>),
+    Admin(ForwardedRequest, Admin, Option<FencingToken>),
     /// `None` if the receiver was not the controller, and has done nothing.
-    AdminReply(Errand, Option<Reply>),
+    AdminReply(ForwardedRequest, Option<Reply>),
     /// The controller got a `Request`.
     Heard,
     /// A request of this sender's, to be passed on to the controller once.
@@ -42,8 +42,8 @@ pub enum Letter {
     Clients(ClientList),
     /// It is neither answered nor repeated, since the next one follows soon.
     Usage(UsageReport),
-    /// Answers [`Request::Echo`]. Whoever passed that on passes this back.
-    Echo(Echo),
+    /// Answers [`Request::ReadIndex`]. Whoever passed that on passes this back.
+    ReadIndex(ReadIndex),
     /// Those to add to the sender's last list of `Clients`.
     NewClients(ClientList),
     /// Answers a registration: the witnesses still hear the run on record, at this address.
@@ -59,7 +59,7 @@ pub enum Letter {
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Errand {
+pub struct ForwardedRequest {
     pub origin: Sender,
     pub token: u64,
 }
@@ -89,7 +89,7 @@ impl ControlPlane {
             self.tell_of_copy(envelope.from);
             return None;
         }
-        if let Err(reason) = self.life.check_not_outdated(envelope.version) {
+        if let Err(reason) = self.lifecycle.check_not_outdated(envelope.version) {
             if self.cluster().is_none() || self.cluster() == envelope.cluster {
                 self.outputs.push(ControlOutput::Exit(Err(reason)));
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 
-/// Beyond any stall that should go unnoticed. A checkup is asked for within half a second of a client's request.
+/// Beyond any stall that should go unnoticed. A health check is asked for within half a second of a client's request.
 const AFTER: Duration = Duration::from_millis(3500);
 /// For those who have come since.
 const AGAIN: Duration = Duration::from_secs(1);

@@ -7,8 +7,8 @@ use shoal_base::{ClusterId, Now, Sender};
 use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::Request;
 
-use super::echoes::Echo;
 use super::envelope::{Envelope, Letter};
+use super::read_indexes::ReadIndex;
 use super::{ControlOutput, ControlPlane, revocations};
 use crate::{FromData, ToData};
 
@@ -67,12 +67,12 @@ impl ControlPlane {
             ControlInput::Operator(instruction) => self.quorum.handle_instruction(now, instruction),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => {
-                self.life.note_request(&request);
+                self.lifecycle.note_request(&request);
                 self.ask(now, request)
             }
-            ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
+            ControlInput::Data(FromData::Admin(token, admin, fencing_token)) => {
                 let revokes = revocations::revokes(self.quorum.image(), &admin);
-                self.errands.add(now.at, token, admin, warrant, revokes)
+                self.forwarded_requests.add(now.at, token, admin, fencing_token, revokes)
             }
             ControlInput::Data(FromData::Excuse(absences)) => self.quorum.excuse(now, &absences),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
@@ -95,10 +95,12 @@ impl ControlPlane {
                 }
             }
             ControlInput::Data(FromData::PeerHealth(peers)) => self.report_health(now, peers),
-            ControlInput::Data(FromData::Recovered { disk, heir_of }) => self.life.handle_disk(disk, heir_of),
-            ControlInput::Data(FromData::Checkup(health, load)) => {
+            ControlInput::Data(FromData::Recovered { disk, heir_of }) => {
+                self.lifecycle.handle_disk(disk, heir_of)
+            }
+            ControlInput::Data(FromData::HealthCheck(health, load)) => {
                 self.excuse_last_turn(now.at);
-                self.vitals.handle_checkup(now.at, &health, *load);
+                self.vitals.handle_health_check(now.at, &health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
                 if let Some(error) = health.failed {
                     let reason =
@@ -106,7 +108,7 @@ impl ControlPlane {
                     self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
             }
-            ControlInput::Terminate => self.life.terminate(now.at),
+            ControlInput::Terminate => self.lifecycle.terminate(now.at),
         }
     }
 
@@ -122,7 +124,7 @@ impl ControlPlane {
             // Founding and joining are the only talk across the edge of a cluster.
             Letter::Quorum(message) => self.quorum.handle_message(now, from, cluster, message),
             _ if !self.is_ours(cluster) => {}
-            Letter::Request(request) if self.office.is_some() => {
+            Letter::Request(request) if self.active_controller.is_some() => {
                 self.send(now, from, Letter::Heard);
                 self.take_request(now, from, from, request);
             }
@@ -130,11 +132,11 @@ impl ControlPlane {
             Letter::Clients(list) => self.tickles.handle_list(now.at, list),
             Letter::NewClients(list) => self.tickles.handle_addition(now.at, list),
             Letter::Usage(report) => {
-                if let Some(office) = &mut self.office {
-                    office.controller.handle_usage(now, self.quorum.image(), from, &report);
+                if let Some(active_controller) = &mut self.active_controller {
+                    active_controller.controller.handle_usage(now, self.quorum.image(), from, &report);
                 }
             }
-            Letter::IdInUse(address) => self.life.handle_id_in_use(now.at, address),
+            Letter::IdInUse(address) => self.lifecycle.handle_id_in_use(now.at, address),
             Letter::Datagram(message) => self.membership.handle_message(now, from, message, Way::Tcp),
             Letter::Inquiry(inquiry) => {
                 self.outputs.push(ControlOutput::Data(ToData::Inquiry(from, inquiry)))
@@ -146,23 +148,25 @@ impl ControlPlane {
                 }
                 _ => self.take_request(now, origin, from, request),
             },
-            Letter::Admin(errand, admin, warrant) => match &mut self.office {
-                Some(office) => {
-                    if let Err(refusal) = office.handle_admin(errand, admin, warrant) {
-                        self.send(now, from, Letter::AdminReply(errand, Some(Err(refusal))));
+            Letter::Admin(forwarded_request, admin, fencing_token) => match &mut self.active_controller {
+                Some(active_controller) => {
+                    if let Err(refusal) =
+                        active_controller.handle_admin(forwarded_request, admin, fencing_token)
+                    {
+                        self.send(now, from, Letter::AdminReply(forwarded_request, Some(Err(refusal))));
                     }
                 }
-                None => self.send(now, from, Letter::AdminReply(errand, None)),
+                None => self.send(now, from, Letter::AdminReply(forwarded_request, None)),
             },
-            Letter::AdminReply(errand, reply) if errand.origin == self.me => {
-                match self.errands.handle_reply(now.at, errand.token, reply) {
+            Letter::AdminReply(forwarded_request, reply) if forwarded_request.origin == self.me => {
+                match self.forwarded_requests.handle_reply(now.at, forwarded_request.token, reply) {
                     Some((Ok(done), true)) => {
-                        self.revocations.hold(now.at, errand.token, done);
+                        self.revocations.hold(now.at, forwarded_request.token, done);
                         self.stirred = true;
                     }
-                    Some((reply, _)) => {
-                        self.outputs.push(ControlOutput::Data(ToData::AdminReply(errand.token, reply)))
-                    }
+                    Some((reply, _)) => self
+                        .outputs
+                        .push(ControlOutput::Data(ToData::AdminReply(forwarded_request.token, reply))),
                     None => {}
                 }
             }
@@ -172,32 +176,45 @@ impl ControlPlane {
                 self.revocations.handle_index(from.id, index);
                 self.stirred = true;
             }
-            Letter::Echo(Echo { to, number, index, issued }) if to == self.me => {
-                self.outputs.push(ControlOutput::Data(ToData::Echo { number, index, issued }));
+            Letter::ReadIndex(ReadIndex { to, number, index, issued }) if to == self.me => {
+                self.outputs.push(ControlOutput::Data(ToData::ReadIndex { number, index, issued }));
             }
-            Letter::Echo(echo) if echo.to.address != self.me.address => self.post(echo.to.address, &letter),
-            Letter::Echo(_) => {}
+            Letter::ReadIndex(read_index) if read_index.to.address != self.me.address => {
+                self.post(read_index.to.address, &letter)
+            }
+            Letter::ReadIndex(_) => {}
         }
     }
 
     pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
-        if let (Request::ReportHealth(report), Some(office)) = (&request, &mut self.office) {
-            return office.controller.handle_health(now, self.quorum.image(), &self.roster.0, from, report);
+        if let (Request::ReportHealth(report), Some(active_controller)) =
+            (&request, &mut self.active_controller)
+        {
+            return active_controller.controller.handle_health(
+                now,
+                self.quorum.image(),
+                &self.roster.0,
+                from,
+                report,
+            );
         }
-        if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
-            return office.echoes.hear(&self.quorum, from, via, *number);
+        if let (Request::ReadIndex(number), Some(active_controller)) = (&request, &mut self.active_controller)
+        {
+            return active_controller.read_indexes.hear(&self.quorum, from, via, *number);
         }
-        if let (Request::UrgentEcho(number), Some(office)) = (&request, &mut self.office) {
-            office.echoes.hear(&self.quorum, from, via, *number);
+        if let (Request::UrgentReadIndex(number), Some(active_controller)) =
+            (&request, &mut self.active_controller)
+        {
+            active_controller.read_indexes.hear(&self.quorum, from, via, *number);
             self.stirred = true;
-            return self.quorum.hurry_reads(office.echoes.pace(now.at));
+            return self.quorum.hurry_reads(active_controller.read_indexes.pace(now.at));
         }
-        if self.office.is_some() && !self.may_take_id(now, from, &request) {
+        if self.active_controller.is_some() && !self.may_take_id(now, from, &request) {
             return;
         }
         let too_soon = request.is_return() && !self.membership.vouches_for(now, from.id);
-        if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
-            office.controller.handle_request(now, from, request);
+        if let Some(active_controller) = self.active_controller.as_mut().filter(|_| !too_soon) {
+            active_controller.controller.handle_request(now, from, request);
         }
     }
 

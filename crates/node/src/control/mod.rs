@@ -1,17 +1,17 @@
 //! The half of a broker that coordinates. It passes events between membership, the quorum and the
 //! controller, none of which knows the others.
 
+mod active_controller;
 mod addresses;
 mod chronicle;
 mod clock;
 mod detour;
-mod echoes;
 mod envelope;
-mod errands;
+mod forwarded_requests;
 mod hang_ups;
 mod inputs;
-mod life;
-mod office;
+mod lifecycle;
+mod read_indexes;
 mod refusals;
 mod revocations;
 mod tickles;
@@ -25,20 +25,20 @@ use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
-use shoal_metadata::{AgeClock, Delta, Duty, Image, Issued, QuorumStatus, Request};
+use shoal_metadata::{AgeClock, BrokerState, Delta, Image, Issued, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_status::Sample;
 
+use self::active_controller::ActiveController;
 use self::addresses::Addresses;
 pub use self::addresses::{ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, MOST_ADDRESS_JOBS};
 use self::clock::Clock;
 use self::detour::Detour;
-use self::envelope::{Errand, Letter};
-use self::errands::Errands;
+use self::envelope::{ForwardedRequest, Letter};
+use self::forwarded_requests::ForwardedRequests;
 use self::hang_ups::HangUps;
 pub use self::inputs::ControlInput;
-use self::life::{Circumstances, Life};
-use self::office::Office;
+use self::lifecycle::{Circumstances, Lifecycle};
 use self::revocations::Revocations;
 use self::tickles::Tickles;
 use self::vitals::Vitals;
@@ -82,14 +82,14 @@ pub struct ControlPlane {
     quorum: Quorum,
     membership: Membership,
     /// While this broker leads the quorum.
-    office: Option<Office>,
-    life: Life,
+    active_controller: Option<ActiveController>,
+    lifecycle: Lifecycle,
     addresses: Addresses,
     tickles: Tickles,
     vitals: Vitals,
     hang_ups: HangUps,
     refusals: refusals::RefusalReports,
-    errands: Errands,
+    forwarded_requests: ForwardedRequests,
     revocations: Revocations,
     detour: Detour,
     clock: Clock,
@@ -122,14 +122,14 @@ impl ControlPlane {
             age: AgeClock::new(now.at, quorum.image()),
             quorum,
             membership: Membership::new(me, seed, now),
-            office: None,
+            active_controller: None,
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
-            life: Life::new(registration, config.versions, config.listeners.clone()),
+            lifecycle: Lifecycle::new(registration, config.versions, config.listeners.clone()),
             refusals: refusals::RefusalReports::default(),
             vitals: Vitals::default(),
             hang_ups: HangUps::default(),
-            errands: Errands::default(),
+            forwarded_requests: ForwardedRequests::default(),
             revocations: Revocations::default(),
             detour: Detour::default(),
             clock: Clock::default(),
@@ -164,7 +164,11 @@ impl ControlPlane {
 
     /// Costs no more than a few clones, whatever the cluster's size.
     pub fn sample(&self, now: Moment) -> Sample {
-        let moves = self.office.as_ref().map(|office| office.controller.load_moves()).unwrap_or_default();
+        let moves = self
+            .active_controller
+            .as_ref()
+            .map(|active_controller| active_controller.controller.load_moves())
+            .unwrap_or_default();
         let is_current =
             now - self.polled_at < STATUS_LASTS && self.doubtful_until.is_none_or(|until| now >= until);
         let controller = self.status.controller.filter(|_| is_current);
@@ -199,12 +203,12 @@ impl ControlPlane {
         if now.at - std::mem::replace(&mut self.polled_at, now.at) >= STATUS_LASTS {
             self.doubtful_until = Some(now.at + TIME_TO_WAKE);
         }
-        let is_checkup_due = self.vitals.poll(now.at, self.quorum.image().index);
-        if is_checkup_due || self.membership.has_news_of_clocks() {
+        let is_health_check_due = self.vitals.poll(now.at, self.quorum.image().index);
+        if is_health_check_due || self.membership.has_news_of_clocks() {
             self.compare_clocks(now);
         }
-        if is_checkup_due {
-            self.begin_checkup(now.at);
+        if is_health_check_due {
+            self.begin_health_check(now.at);
             self.report_refusals(now);
             self.leave_client_list(now.at);
             self.outputs.extend(self.addresses.expected().map(ControlOutput::LookForAddress));
@@ -219,26 +223,26 @@ impl ControlPlane {
             // A slow controller is better than none, so a stalled broker stands again once there is none.
             let is_unfit = self.membership.is_unfit_to_control(self.quorum.stalled_for(now.at));
             let defers = is_unfit && self.quorum.controller().is_some();
-            self.quorum.step_aside(defers || self.life.has_handed_over());
+            self.quorum.step_aside(defers || self.lifecycle.has_handed_over());
             self.poll_quorum(now);
             // The data thread must not see this image, by which it may lead.
-            if self.life.is_reverted(self.quorum.image()) {
+            if self.lifecycle.is_reverted(self.quorum.image()) {
                 return outputs.push(exit_of_a_reverted_run());
             }
-            if let Err(reason) = self.life.check_not_outdated(self.image().version) {
+            if let Err(reason) = self.lifecycle.check_not_outdated(self.image().version) {
                 return outputs.push(ControlOutput::Exit(Err(reason)));
             }
             self.spread_news(now);
             self.poll_membership(now);
             self.poll_addresses(now);
-            self.poll_life(now, stall.is_some());
-            self.poll_errands(now);
+            self.poll_lifecycle(now, stall.is_some());
+            self.poll_forwarded_requests(now);
             self.poll_revocations(now);
-            self.poll_office(now);
+            self.poll_active_controller(now);
         }
         let steps = self.tickles.poll(now.at, self.quorum.image(), |ip| self.addresses.holds(ip));
         self.take_tickle_steps(steps);
-        let is_fenced = self.image().duty(self.me.id) == Some(Duty::Fenced);
+        let is_fenced = self.image().broker_state(self.me.id) == Some(BrokerState::Fenced);
         if self.hang_ups.is_due(now.at, self.vitals.silent_for(now.at), is_fenced) {
             self.outputs.push(ControlOutput::HangUp);
         }
@@ -250,11 +254,13 @@ impl ControlPlane {
         earliest([
             self.quorum.deadline(),
             self.quorum.cluster().and_then(|_| self.membership.deadline()),
-            self.office.as_ref().and_then(|office| office.deadline(&self.quorum)),
-            self.life.deadline(),
+            self.active_controller
+                .as_ref()
+                .and_then(|active_controller| active_controller.deadline(&self.quorum)),
+            self.lifecycle.deadline(),
             self.addresses.deadline(),
             self.tickles.deadline(),
-            self.errands.deadline(self.polled_at),
+            self.forwarded_requests.deadline(self.polled_at),
             self.revocations.deadline(),
             Some(self.vitals.deadline(self.polled_at)),
         ])
@@ -262,7 +268,7 @@ impl ControlPlane {
 
     /// A controller that spends long on a large decision must not take that for a stall of its data thread, and resign.
     fn excuse_last_turn(&mut self, now: Moment) {
-        if self.office.is_some() {
+        if self.active_controller.is_some() {
             self.vitals.excuse_turn(now - self.polled_at);
         }
     }
@@ -284,10 +290,10 @@ impl ControlPlane {
     }
 
     fn obstacle_to_admission(&self) -> Option<String> {
-        self.life.waiting_for(self.image()).or_else(|| self.addresses.waiting_for(self.image()))
+        self.lifecycle.waiting_for(self.image()).or_else(|| self.addresses.waiting_for(self.image()))
     }
 
-    fn begin_checkup(&mut self, now: Moment) {
+    fn begin_health_check(&mut self, now: Moment) {
         let troubles = Troubles {
             waiting: self.waiting_for(),
             stall: self.stall(now),
@@ -295,9 +301,9 @@ impl ControlPlane {
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
             busiest: self.vitals.load.busiest.clone(),
         };
-        self.outputs.push(ControlOutput::Data(ToData::Checkup(troubles)));
+        self.outputs.push(ControlOutput::Data(ToData::HealthCheck(troubles)));
         // The metadata disk is mostly idle, and would look well between one entry and the next.
-        if self.image().duty(self.me.id) == Some(Duty::Demoted(Work::MetadataDisk)) {
+        if self.image().broker_state(self.me.id) == Some(BrokerState::Demoted(Work::MetadataDisk)) {
             self.quorum.probe_disk();
         }
     }
@@ -330,14 +336,15 @@ impl ControlPlane {
     fn keep_office(&mut self, now: Now) {
         self.age.follow(now.at, self.quorum.image());
         let term = self.quorum.leading();
-        if self.office.as_ref().map(|office| office.term) != term {
-            self.office =
-                term.map(|term| Office::new(self.me.id, term, self.seed, self.clock.correct(now), self.age));
+        if self.active_controller.as_ref().map(|active_controller| active_controller.term) != term {
+            self.active_controller = term.map(|term| {
+                ActiveController::new(self.me.id, term, self.seed, self.clock.correct(now), self.age)
+            });
             let on_record = self.quorum.image().broker(self.me.id).map(|it| it.incarnation());
-            if let Some(office) = &mut self.office
+            if let Some(active_controller) = &mut self.active_controller
                 && on_record.is_some_and(|run| run != self.me.incarnation)
             {
-                office.controller.handle_own_restart(now);
+                active_controller.controller.handle_own_restart(now);
             }
         }
     }
@@ -346,7 +353,7 @@ impl ControlPlane {
         let delta = self.quorum.take_delta();
         let image = self.quorum.image();
         let me = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation);
-        self.vitals.note_duty(now.at, me.map(|it| it.health.duty));
+        self.vitals.note_broker_state(now.at, me.map(|it| it.health.broker_state));
         let roster = (self.quorum.voters(), self.quorum.controller().map(|controller| controller.id));
         if delta.is_some() || roster != self.roster {
             self.membership.handle_roster(now, image, &roster.0, roster.1);
@@ -400,8 +407,8 @@ impl ControlPlane {
                     self.take_request(now, from, from, Request::ReportHealth(report))
                 }
                 membership::Output::Verdict(verdict) => {
-                    if let Some(office) = &mut self.office {
-                        office.controller.handle_verdict(now, verdict);
+                    if let Some(active_controller) = &mut self.active_controller {
+                        active_controller.controller.handle_verdict(now, verdict);
                     }
                 }
             }
@@ -434,7 +441,7 @@ impl ControlPlane {
         }
     }
 
-    fn poll_life(&mut self, now: Now, late: bool) {
+    fn poll_lifecycle(&mut self, now: Now, late: bool) {
         let stalled = !self.vitals.has_started || self.vitals.data_thread_stall(now.at).is_some();
         let (image, controller) = (self.quorum.image(), self.status.controller);
         let (disk_full, awaits_anchors) = (self.vitals.disk_full, self.quorum.awaits_anchors());
@@ -450,20 +457,24 @@ impl ControlPlane {
             is_vote_in_doubt,
             address,
         };
-        match self.life.poll(now.at, &world) {
-            Some(life::Step::Ask(request)) => self.ask(now, *request),
-            Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
+        match self.lifecycle.poll(now.at, &world) {
+            Some(lifecycle::Step::Ask(request)) => self.ask(now, *request),
+            Some(lifecycle::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
             None => {}
         }
     }
 
-    fn poll_errands(&mut self, now: Now) {
-        for step in self.errands.poll(now.at, self.quorum.controller()) {
+    fn poll_forwarded_requests(&mut self, now: Now) {
+        for step in self.forwarded_requests.poll(now.at, self.quorum.controller()) {
             match step {
-                errands::Step::Send(to, token, admin, warrant) => {
-                    self.send(now, to, Letter::Admin(Errand { origin: self.me, token }, admin, warrant));
+                forwarded_requests::Step::Send(to, token, admin, fencing_token) => {
+                    self.send(
+                        now,
+                        to,
+                        Letter::Admin(ForwardedRequest { origin: self.me, token }, admin, fencing_token),
+                    );
                 }
-                errands::Step::Fail(token, reply) => {
+                forwarded_requests::Step::Fail(token, reply) => {
                     self.outputs.push(ControlOutput::Data(ToData::AdminReply(token, reply)));
                 }
             }
@@ -481,20 +492,22 @@ impl ControlPlane {
         }
     }
 
-    fn poll_office(&mut self, now: Now) {
-        let Some(office) = &mut self.office else { return };
+    fn poll_active_controller(&mut self, now: Now) {
+        let Some(active_controller) = &mut self.active_controller else { return };
         if self.membership.doubts_a_rack() {
-            office.controller.expect_verdict(now);
+            active_controller.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let echoes = office.echoes.take_due(&self.quorum, Issued { term: office.term, at: now.at });
-        let replies = office.poll(self.clock.correct(now), &mut self.quorum);
+        let read_indexes = active_controller
+            .read_indexes
+            .take_due(&self.quorum, Issued { term: active_controller.term, at: now.at });
+        let replies = active_controller.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
-        for (via, echo) in echoes {
-            self.send(now, via, Letter::Echo(echo));
+        for (via, read_index) in read_indexes {
+            self.send(now, via, Letter::ReadIndex(read_index));
         }
-        for (errand, reply) in replies {
-            self.send(now, errand.origin, Letter::AdminReply(errand, Some(reply)));
+        for (forwarded_request, reply) in replies {
+            self.send(now, forwarded_request.origin, Letter::AdminReply(forwarded_request, Some(reply)));
         }
     }
 

@@ -28,7 +28,7 @@ impl ControlPlane {
         }
         let refusals = Refusals {
             evicted: now.at < self.refusals.shown_until,
-            overdue: self.vitals.load.has_long_drought,
+            overdue: self.vitals.load.has_long_write_stall,
         };
         let is_news = self.image().broker(self.me.id).is_some_and(|me| me.refusals != refusals);
         if self.serving && is_news && (self.refusals.last != refusals || self.refusals.repeat_at <= now.at) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender};
-use shoal_metadata::{Admin, Broker, Done, Duty, Image};
+use shoal_metadata::{Admin, Broker, BrokerState, Done, Image};
 
 /// Longer than an ordinary stall.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -58,8 +58,9 @@ impl Revocations {
         let mut steps = Vec::new();
         self.rounds.retain(|&index, round| {
             // One that has stopped serves again only once it has registered, and so caught up.
-            let lags =
-                |it: &&Broker| it.health.duty != Duty::Stopped && self.reached.get(&it.id()) < Some(&index);
+            let lags = |it: &&Broker| {
+                it.health.broker_state != BrokerState::Stopped && self.reached.get(&it.id()) < Some(&index)
+            };
             let (unheard, ends) = (|| image.brokers().filter(lags), round.began + PATIENCE);
             if now < ends && unheard().any(Broker::is_live) {
                 if round.ask_at <= now {

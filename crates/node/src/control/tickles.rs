@@ -148,7 +148,7 @@ impl Tickles {
         steps
     }
 
-    /// Lists expire, and are sent again, at the checkups, which come twice a second.
+    /// Lists expire, and are sent again, at the health checks, which come twice a second.
     pub fn deadline(&self) -> Option<Moment> {
         self.kept.values().filter_map(|kept| kept.next_round_at).min()
     }

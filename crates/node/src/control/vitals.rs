@@ -1,13 +1,13 @@
 //! Whether this broker gets its work done. One whose gossip is lively may be useless to its clients, and only it
 //! can tell the controller so.
 //!
-//! The control thread asks the data thread for a checkup twice a second. The answer says how the data disk
+//! The control thread asks the data thread for a health check twice a second. The answer says how the data disk
 //! does, and the time that it takes says how the data thread does.
 
 use std::time::Duration;
 
 use shoal_base::{HealthReport, JobTimer, Moment, PeerHealth, Stall, Work};
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 use shoal_status::Load;
 use shoal_storage::Health;
 
@@ -19,16 +19,16 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
 
 pub struct Vitals {
-    /// The next checkup is timed from here, so that a thread that runs only in snatches cannot answer two in one.
+    /// The next health check is timed from here, so that a thread that runs only in snatches cannot answer two in one.
     answered_at: Moment,
-    checkups: JobTimer,
-    /// As of the last checkup.
+    health_checks: JobTimer,
+    /// As of the last health check.
     data_disk: Option<Stall>,
     missing_metadata: Option<MissingMetadata>,
     reports: u64,
     /// When the last report was made, if it told of trouble in this broker itself.
     trouble_reported_at: Option<Moment>,
-    /// The data plane answers its first checkup once it has recovered its logs.
+    /// The data plane answers its first health check once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
     pub load: Load,
@@ -48,7 +48,7 @@ impl Default for Vitals {
     fn default() -> Self {
         Self {
             answered_at: Moment::START,
-            checkups: JobTimer::new(Work::DataThread),
+            health_checks: JobTimer::new(Work::DataThread),
             data_disk: None,
             missing_metadata: None,
             reports: 0,
@@ -62,13 +62,13 @@ impl Default for Vitals {
 }
 
 impl Vitals {
-    pub fn handle_checkup(&mut self, now: Moment, health: &Health, load: Load) {
-        let asked_at = self.checkups.busy_since().expect("only a checkup is answered");
-        self.checkups.end(now, asked_at);
+    pub fn handle_health_check(&mut self, now: Moment, health: &Health, load: Load) {
+        let asked_at = self.health_checks.busy_since().expect("only a health check is answered");
+        self.health_checks.end(now, asked_at);
         self.answered_at = now;
         if !std::mem::replace(&mut self.has_started, true) {
             // Recovering the logs may take long, and says nothing of how the thread will do.
-            self.checkups.forgive();
+            self.health_checks.forgive();
         }
         self.data_disk = health.stall;
         self.disk_full = health.full;
@@ -77,13 +77,13 @@ impl Vitals {
 
     /// The control thread itself took this long over a turn, in which it could neither ask nor hear the answer.
     pub fn excuse_turn(&mut self, took: Duration) {
-        self.checkups.excuse(took.saturating_sub(WHEN_STALLED));
+        self.health_checks.excuse(took.saturating_sub(WHEN_STALLED));
     }
 
     /// What the metadata says of this run.
-    pub fn note_duty(&mut self, now: Moment, duty: Option<Duty>) {
-        if duty != Some(Duty::Serving) {
-            self.lagged_at = duty.and_then(Duty::lag).map(|_| now);
+    pub fn note_broker_state(&mut self, now: Moment, broker_state: Option<BrokerState>) {
+        if broker_state != Some(BrokerState::Serving) {
+            self.lagged_at = broker_state.and_then(BrokerState::lag).map(|_| now);
         }
     }
 
@@ -94,12 +94,13 @@ impl Vitals {
         missing.confirmed = now;
     }
 
-    /// Returns whether the data plane is due for a checkup. `applied` is this broker's index in the metadata log.
+    /// Returns whether the data plane is due for a health check. `applied` is this broker's index in the metadata log.
     pub fn poll(&mut self, now: Moment, applied: u64) -> bool {
         self.missing_metadata.take_if(|it| it.index <= applied || now - it.confirmed > HEARSAY_LASTS);
-        let due = self.checkups.busy_since().is_none() && (!self.has_started || now >= self.deadline(now));
+        let due =
+            self.health_checks.busy_since().is_none() && (!self.has_started || now >= self.deadline(now));
         if due {
-            self.checkups.begin(now);
+            self.health_checks.begin(now);
         }
         due
     }
@@ -111,7 +112,7 @@ impl Vitals {
         stall: Option<Stall>,
         peers: PeerHealth,
     ) -> Option<Box<HealthReport>> {
-        let (kept_busy, fails_writes) = (self.load.kept_busy, self.load.has_long_drought);
+        let (kept_busy, fails_writes) = (self.load.kept_busy, self.load.has_long_write_stall);
         let report = HealthReport { serial: self.reports, stall, kept_busy, fails_writes, peers };
         let is_due = match self.trouble_reported_at {
             Some(at) => now - at >= REPORT_EVERY || !report.has_own_trouble(),
@@ -142,25 +143,25 @@ impl Vitals {
     }
 
     pub fn data_thread_stall(&self, now: Moment) -> Option<Stall> {
-        self.checkups.stall(now)
+        self.health_checks.stall(now)
     }
 
     pub fn metadata_stall(&self, now: Moment) -> Option<Stall> {
         Stall::of_job(Work::Metadata, now - self.missing_metadata.as_ref()?.since)
     }
 
-    /// For how long a checkup has gone unanswered. Recovering the logs may take any time, and does not count.
+    /// For how long a health check has gone unanswered. Recovering the logs may take any time, and does not count.
     pub fn silent_for(&self, now: Moment) -> Duration {
-        self.checkups
+        self.health_checks
             .busy_since()
             .filter(|_| self.has_started)
             .map_or(Duration::ZERO, |asked_at| now - asked_at)
     }
 
     pub fn deadline(&self, now: Moment) -> Moment {
-        if self.checkups.busy_since().is_some() {
+        if self.health_checks.busy_since().is_some() {
             now + WHEN_STALLED
-        } else if self.data_disk.is_some() || self.checkups.needs_probe() {
+        } else if self.data_disk.is_some() || self.health_checks.needs_probe() {
             self.answered_at + WHEN_STALLED
         } else {
             self.answered_at + WHEN_WELL

@@ -88,7 +88,7 @@ pub struct Connection<S> {
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
     /// counts as one, since it must not be carried out for a client that has given up.
     awaits_writes: bool,
-    /// Its quota, or the wait for an echo, lets nothing more be read until then.
+    /// Its quota, or the wait for a read index, lets nothing more be read until then.
     pub muted_until: Moment,
     /// What it adds to the scheduler's sum of [`Self::held_bytes`].
     pub counted_bytes: usize,
@@ -177,7 +177,7 @@ impl<S: Socket> Connection<S> {
     pub fn hold(&mut self, incoming: Incoming) {
         if let Incoming::Request(request) = &incoming {
             (self.last_cost, self.awaits_writes) =
-                (request.memory(), request.is_awaited_write() || request.awaits_echo());
+                (request.memory(), request.is_awaited_write() || request.awaits_read_index());
         }
         assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
     }

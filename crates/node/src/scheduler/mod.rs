@@ -292,7 +292,7 @@ impl<S: Socket> Scheduler<S> {
         self.room.window.size().is_some()
     }
 
-    /// Adds what only the scheduler knows to the data plane's answer to a checkup.
+    /// Adds what only the scheduler knows to the data plane's answer to a health check.
     pub fn report(&self, load: &mut Load) {
         let waiting = self.queues[Resource::Room].len();
         load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };

@@ -16,7 +16,7 @@ use super::election::SILENCE;
 use crate::listed;
 use crate::message::Rpc;
 use crate::state::Anchors;
-use crate::store::Ticket;
+use crate::store::Lsn;
 
 /// Voters that make way for a slow ballot would otherwise take each other for absent.
 const ATTEND_EVERY: Duration = Duration::from_millis(300);
@@ -92,7 +92,7 @@ impl Consensus {
         if now >= self.absences.attend_at {
             self.absences.attend_at = now + ATTEND_EVERY;
             for to in Vec::from_iter(self.peers.keys().copied()) {
-                self.send(now, Ticket::default(), to, self.raft.term, Rpc::Attend);
+                self.send(now, Lsn::default(), to, self.raft.term, Rpc::Attend);
             }
         }
         if let Some(wait) = self.gone_after {

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, mark};
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 
 use super::counting::majority_of;
 use super::{Consensus, LATELY};
@@ -36,7 +36,8 @@ impl Consensus {
             return Vec::new();
         }
         let is_bare = self.anchors == Anchors::None && self.present(now, state).len() == self.majority();
-        let fenced = self.voters.iter().filter(|id| is_bare && duty(state, **id) == Some(Duty::Fenced));
+        let fenced =
+            self.voters.iter().filter(|id| is_bare && broker_state(state, **id) == Some(BrokerState::Fenced));
         let addresses: Vec<_> = fenced.filter_map(|id| state.address_of(*id)).collect();
         let knocks = &mut self.leadership.as_mut().expect("only a leader knocks").knocks;
         if addresses.is_empty() {
@@ -69,14 +70,15 @@ impl Consensus {
                 ids.len() < self.majority() && ids.contains(&self.me.id) && staying + 1 >= self.majority()
             }
         };
-        let has_handed_over = self.is_voter() && duty(state, self.me.id) == Some(Duty::Stopped);
+        let has_handed_over =
+            self.is_voter() && broker_state(state, self.me.id) == Some(BrokerState::Stopped);
         has_handed_over && (self.can_be_anchored() || self.is_amid_change()) && are_unfinished
     }
 
     /// Whether a voter has handed over and still answers us, though it may exit at any moment.
     pub(super) fn is_a_voter_leaving(&self, now: Moment, state: &State) -> bool {
         let is_leaving = |run: Sender| {
-            duty(state, run.id) == Some(Duty::Stopped)
+            broker_state(state, run.id) == Some(BrokerState::Stopped)
                 && state.image.is_current(run.id, run.incarnation)
                 && self.answers(now, run.id)
         };
@@ -120,9 +122,11 @@ impl Consensus {
             return (!others.any(is_back)).then(|| self.anchors.ids().to_vec());
         }
 
-        let has_exited = |id: &BrokerId| match duty(state, *id) {
-            Some(Duty::Stopped) => true,
-            Some(Duty::Fenced) => leadership.knocks.refused.get(id).is_some_and(|at| now - *at < KNOCK_AGAIN),
+        let has_exited = |id: &BrokerId| match broker_state(state, *id) {
+            Some(BrokerState::Stopped) => true,
+            Some(BrokerState::Fenced) => {
+                leadership.knocks.refused.get(id).is_some_and(|at| now - *at < KNOCK_AGAIN)
+            }
             _ => false,
         };
         let present = self.present(now, state);
@@ -154,6 +158,6 @@ impl Consensus {
     }
 }
 
-fn duty(state: &State, id: BrokerId) -> Option<Duty> {
-    state.image.broker(id).map(|broker| broker.health.duty)
+fn broker_state(state: &State, id: BrokerId) -> Option<BrokerState> {
+    state.image.broker(id).map(|broker| broker.health.broker_state)
 }

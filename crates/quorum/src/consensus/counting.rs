@@ -60,7 +60,7 @@ impl Electorate<'_> {
     }
 
     /// An emptied voter has copied its state from the others, so it cannot tell whether they are still the voters. Of a
-    /// majority that has kept its disks, one would know of the change. Either of two voters holds it (`seating`).
+    /// majority that has kept its disks, one would know of the change. Either of two voters holds it (`membership_change`).
     pub fn can_elect(&self, votes: &[Vote]) -> bool {
         let emptied = votes.iter().filter(|vote| vote.is_emptied).count();
         self.is_enough(votes)

@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, Moment};
 
 use super::anchoring::Knocks;
 use super::counting::{Electorate, Vote};
-use super::seating::Seating;
+use super::membership_change::MembershipChange;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
 use crate::message::Rpc;
@@ -36,7 +36,7 @@ pub struct Leadership {
     rounds_heard: BTreeMap<BrokerId, u64>,
     /// The first round since we last met a new run. All who have answered it were alive when it was sent.
     muster: u64,
-    pub seating: Seating,
+    pub membership_change: MembershipChange,
     pub knocks: Knocks,
     paused_until: Option<Moment>,
     next_handover: Moment,
@@ -249,7 +249,7 @@ impl Consensus {
                 && self.reach_of(*id) == Some(self.log().end().index)
         };
         let mut fit: Vec<_> = self.peers.keys().copied().filter(is_fit).collect();
-        fit.sort_by_key(|id| !leadership.seating.wanted.contains(id));
+        fit.sort_by_key(|id| !leadership.membership_change.wanted.contains(id));
         let Some(&successor) = fit.get(leadership.handovers % fit.len().max(1)) else { return };
 
         let leadership = self.leadership.as_mut().expect("we lead");

@@ -11,12 +11,12 @@ use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus};
 use crate::log::{Log, Position, Run};
 use crate::state::{Anchors, State};
-use crate::store::Promise;
+use crate::store::HardState;
 
 const LARGEST_APPEND: Threshold<u64> = threshold!("quorum: bytes of an append", 4 << 20, 64);
 
 /// A follower with no voters yet.
-pub fn instance(me: BrokerId, log: Log, promise: Promise) -> Raft<Log> {
+pub fn instance(me: BrokerId, log: Log, hard_state: HardState) -> Raft<Log> {
     let config = raft::Config {
         id: raft_id(me),
         pre_vote: true,
@@ -27,9 +27,9 @@ pub fn instance(me: BrokerId, log: Log, promise: Promise) -> Raft<Log> {
     };
     let silent = slog::Logger::root(slog::Discard, slog::o!());
     let mut raft = Raft::new(&config, log, &silent).expect("the settings are valid");
-    raft.term = promise.term;
-    raft.vote = promise.vote.map_or(raft::INVALID_ID, raft_id);
-    raft.raft_log.commit_to(promise.committed);
+    raft.term = hard_state.term;
+    raft.vote = hard_state.vote.map_or(raft::INVALID_ID, raft_id);
+    raft.raft_log.commit_to(hard_state.committed);
     raft
 }
 
@@ -84,7 +84,7 @@ impl Consensus {
         }
         (self.runs, self.runs_at_end) = (Runs::of(snapshot), None);
         self.committed = base.index;
-        self.raft = instance(self.me.id, Log::starting_after(base), self.promise());
+        self.raft = instance(self.me.id, Log::starting_after(base), self.hard_state());
         self.raft.raft_log.persisted = 0;
         self.voters.clear();
         self.peers.clear();
@@ -137,7 +137,7 @@ impl Consensus {
                 // The disk must stop saying so before we are trusted.
                 self.writer.note_change(None);
             }
-            self.registered.get_or_insert((state.index(), self.writer.ticket()));
+            self.registered.get_or_insert((state.index(), self.writer.lsn()));
         }
     }
 

@@ -14,7 +14,7 @@ mod election;
 mod heirs;
 mod leading;
 mod learning;
-mod seating;
+mod membership_change;
 mod translate;
 
 use std::collections::BTreeMap;
@@ -36,7 +36,7 @@ use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
 use crate::message::{RaftMessage, Rpc};
 use crate::state::{Anchors, State};
-use crate::store::{Done, Job, Past, Promise, Stored, Ticket, Writer};
+use crate::store::{Done, HardState, Job, Lsn, Past, Stored, Writer};
 
 const APPENDS_IN_FLIGHT: Threshold<usize> = threshold!("quorum: appends in flight", 64, 1);
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ pub struct Consensus {
     /// The highest commit index that a Raft leader has given this run, or that we reached as one.
     leaders_commit: u64,
     /// An index from which our log holds our committed registration, and the write that makes it durable.
-    registered: Option<(u64, Ticket)>,
+    registered: Option<(u64, Lsn)>,
     /// Whether this run began with no log, a damaged one, or one that a blank run had left.
     began_blank: bool,
     past: Past,
@@ -78,7 +78,7 @@ pub struct Consensus {
     leadership: Option<Leadership>,
     pub writer: Writer,
     /// Each waits for the write that makes it true.
-    outbox: Vec<(Ticket, BrokerId, RaftMessage)>,
+    outbox: Vec<(Lsn, BrokerId, RaftMessage)>,
 }
 
 /// The run of another voter that we heard from last.
@@ -99,18 +99,18 @@ struct Peer {
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise, past, had_later_voters, has_copied_files } = stored;
+        let Stored { state, log, hard_state, past, had_later_voters, has_copied_files } = stored;
         let mut consensus = Self {
             me,
-            raft: learning::instance(me.id, log, promise),
+            raft: learning::instance(me.id, log, hard_state),
             voters: Vec::new(),
             on_probation: state.on_probation,
             anchors: state.anchors.clone(),
             peers: BTreeMap::new(),
-            committed: promise.committed,
+            committed: hard_state.committed,
             leaders_commit: 0,
             registered: None,
-            began_blank: promise.blank || state.index() == 0,
+            began_blank: hard_state.blank || state.index() == 0,
             past,
             had_later_voters,
             runs: Runs::of(&state),
@@ -153,7 +153,7 @@ impl Consensus {
 
     pub fn is_trusted(&self) -> bool {
         self.registered
-            .is_some_and(|(index, ticket)| index <= self.leaders_commit && self.writer.has_synced(ticket))
+            .is_some_and(|(index, lsn)| index <= self.leaders_commit && self.writer.has_synced(lsn))
     }
 
     /// Whether we are trusted for our own registration, and not on probation.
@@ -235,9 +235,9 @@ impl Consensus {
         !self.aside && !self.awaits_adoption() && !self.writer.is_stuck(now)
     }
 
-    fn promise(&self) -> Promise {
+    fn hard_state(&self) -> HardState {
         let (term, vote) = (self.raft.term, broker_id(self.raft.vote));
-        Promise { term, vote, blank: self.is_blank(), committed: self.committed }
+        HardState { term, vote, blank: self.is_blank(), committed: self.committed }
     }
 
     pub fn enter_term(&mut self, now: Moment, term: u64) {
@@ -365,13 +365,13 @@ impl Consensus {
     }
 
     pub fn next_job(&mut self, now: Moment, state: &State) -> Option<Job> {
-        let promise = self.promise();
-        self.writer.next_job(now, state, self.raft.store(), promise, &self.past)
+        let hard_state = self.hard_state();
+        self.writer.next_job(now, state, self.raft.store(), hard_state, &self.past)
     }
 
     pub fn take_messages(&mut self, state: &State) -> Vec<(SocketAddr, RaftMessage)> {
         let address = |id| self.peers.get(&id).map(|peer| peer.sender.address).or(state.address_of(id));
-        let ready = self.outbox.extract_if(.., |(ticket, ..)| self.writer.has_synced(*ticket));
+        let ready = self.outbox.extract_if(.., |(lsn, ..)| self.writer.has_synced(*lsn));
         ready.filter_map(|(_, to, message)| Some((address(to)?, message))).collect()
     }
 
@@ -431,26 +431,26 @@ impl Consensus {
         }
         // Only promises wait for the disk. A candidate asks, and a leader sends, while its own disk syncs.
         let is_promise = matches!(rpc, Rpc::Appended { .. } | Rpc::Vote { trial: false, granted: true });
-        let ticket = if is_promise { self.writer.ticket() } else { Ticket::default() };
+        let lsn = if is_promise { self.writer.lsn() } else { Lsn::default() };
         if let Rpc::Appended { through } = rpc {
             // An append that was overtaken has an answer that says less than the one which is waiting already.
             let says_more = |old: &RaftMessage| {
                 old.term == message.term
                     && matches!(old.rpc, Rpc::Appended { through: theirs } if theirs > through)
             };
-            if self.outbox.iter().any(|(at, id, old)| (*at, *id) == (ticket, to) && says_more(old)) {
+            if self.outbox.iter().any(|(at, id, old)| (*at, *id) == (lsn, to) && says_more(old)) {
                 return;
             }
         }
         if is_promise {
             // The newer of two like promises says it all, which bounds the queue behind a hung disk.
             let kind = mem::discriminant(&rpc);
-            self.outbox.retain(|(at, id, old)| (*at, *id, mem::discriminant(&old.rpc)) != (ticket, to, kind));
+            self.outbox.retain(|(at, id, old)| (*at, *id, mem::discriminant(&old.rpc)) != (lsn, to, kind));
         }
-        self.send(now, ticket, to, message.term, rpc);
+        self.send(now, lsn, to, message.term, rpc);
     }
 
-    fn send(&mut self, now: Moment, ticket: Ticket, to: BrokerId, term: u64, rpc: Rpc) {
+    fn send(&mut self, now: Moment, lsn: Lsn, to: BrokerId, term: u64, rpc: Rpc) {
         let ours = RaftMessage {
             to: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             trusted: self.is_trusted(),
@@ -462,6 +462,6 @@ impl Consensus {
             past: self.past.clone().into(),
             missed: self.missed(now),
         };
-        self.outbox.push((ticket, to, ours));
+        self.outbox.push((lsn, to, ours));
     }
 }

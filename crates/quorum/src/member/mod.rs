@@ -19,7 +19,7 @@ use self::witness::Witness;
 use crate::consensus::Consensus;
 use crate::log::{Position, Run};
 use crate::message::{Body, LARGEST_COUNT, Message, News};
-use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
+use crate::spread::{Calling, CatchUp, ControllerHeartbeats, Push, Relay};
 use crate::state::{State, Unreadable, is_readable, unpack};
 use crate::store::{Stored, Writer};
 use crate::{Config, JoinList, Output, listed};
@@ -36,7 +36,7 @@ pub struct Member {
     pub consensus: Consensus,
     relay: Relay,
     catch_up: CatchUp,
-    pulses: Pulses,
+    heartbeats: ControllerHeartbeats,
     calling: Calling,
     /// Whether this run has known of a controller. Until then its state may be of any age.
     has_had_controller: bool,
@@ -70,7 +70,7 @@ impl Member {
             consensus,
             relay: Relay::default(),
             catch_up: CatchUp::default(),
-            pulses: Pulses::default(),
+            heartbeats: ControllerHeartbeats::default(),
             calling: Calling::new(config.me, &config.join, !config.seed, now),
             has_had_controller: false,
             is_restart,
@@ -86,7 +86,7 @@ impl Member {
 
     pub fn controller(&self, now: Moment) -> Option<Sender> {
         let heard_of =
-            || Some(self.pulses.current(now)?.0.controller).filter(|it| it.address != self.me.address);
+            || Some(self.heartbeats.current(now)?.0.controller).filter(|it| it.address != self.me.address);
         self.consensus.leading().map(|_| self.me).or_else(heard_of)
     }
 
@@ -178,10 +178,12 @@ impl Member {
         self.calling.note_member();
         self.consensus.hear(now, from, news.term);
 
-        // A pulse may have been held up for any time, and an entry of a later term shows that its reign is over.
+        // A heartbeat may have been held up for any time, and an entry of a later term shows that its reign is over.
         let terms = self.consensus.log().end().term..=news.term;
-        if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| terms.contains(&pulse.term)) {
-            self.pulses.hear(now, pulse, good_for);
+        if let Some((heartbeat, good_for)) =
+            news.heartbeat.filter(|(heartbeat, _)| terms.contains(&heartbeat.term))
+        {
+            self.heartbeats.hear(now, heartbeat, good_for);
         }
         let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
@@ -274,7 +276,7 @@ impl Member {
     pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
         self.consensus.handle_lost(now, id);
         self.catch_up.handle_lost(now, id);
-        self.pulses.handle_lost(now, id);
+        self.heartbeats.handle_lost(now, id);
     }
 
     fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, push: Push) {
@@ -398,15 +400,19 @@ impl Member {
         }
         self.consensus.poll(now, &self.state);
         if let Some(term) = self.consensus.leading() {
-            self.pulses.beat(now, self.me, term, self.consensus.is_confirmed(now));
+            self.heartbeats.beat(now, self.me, term, self.consensus.is_confirmed(now));
         }
         out.extend(self.consensus.next_job(now, &self.state).map(Output::Disk));
         out.extend(self.consensus.take_knocks(now, &self.state).into_iter().map(Output::Knock));
         self.spread(now);
 
         let (term, applied) = (self.consensus.term(), self.state.index());
-        let news =
-            News { term, applied, seeds: self.may_seed_blank_voters(), pulse: self.pulses.current(now) };
+        let news = News {
+            term,
+            applied,
+            seeds: self.may_seed_blank_voters(),
+            heartbeat: self.heartbeats.current(now),
+        };
         let raft = self.consensus.take_messages(&self.state).into_iter().map(|(to, it)| (to, Body::Raft(it)));
         let messages = raft.chain(mem::take(&mut self.outbox));
         out.extend(messages.map(|(to, body)| Output::Send { to, message: Message { news, body } }));
@@ -414,10 +420,10 @@ impl Member {
     }
 
     fn spread(&mut self, now: Moment) {
-        let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.pulses.overdue_at();
+        let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.heartbeats.overdue_at();
         let needy = needy && self.consensus.leading().is_none();
         let Self { state, consensus, outbox, .. } = self;
-        self.relay.push(state, consensus.log(), self.pulses.take_unrelayed(), outbox);
+        self.relay.push(state, consensus.log(), self.heartbeats.take_unrelayed(), outbox);
         consensus.trim(state);
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
         let (contacts, witnessed) = (&consensus.writer.identity().contacts, self.witness.knows);
@@ -430,14 +436,14 @@ impl Member {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let expects_pulse = !self.calling.is_asking() && self.consensus.leading().is_none();
+        let expects_heartbeat = !self.calling.is_asking() && self.consensus.leading().is_none();
         earliest([
             (self.consensus.committed() > self.state.index()).then_some(Moment::START),
             self.consensus.deadline(),
             self.catch_up.deadline(),
             self.calling.deadline(),
             self.witness.deadline(),
-            expects_pulse.then(|| self.pulses.overdue_at()),
+            expects_heartbeat.then(|| self.heartbeats.overdue_at()),
             self.take_over.as_ref().map(TakeOver::deadline),
         ])
     }

@@ -81,7 +81,7 @@ impl Member {
     /// An answer counts only if its sender has nothing to tell us. It may have moved since our folder named it.
     pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News) {
         let knows_more = news.applied > self.state.index()
-            || news.pulse.is_some_and(|(pulse, _)| pulse.controller.address != self.me.address);
+            || news.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.controller.address != self.me.address);
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
         if !knows_more {
             self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));

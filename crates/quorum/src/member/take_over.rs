@@ -11,7 +11,7 @@ use shoal_metadata::{Delta, Event, Record};
 use super::Member;
 use crate::log::{Position, Run};
 use crate::message::{Body, News};
-use crate::state::{Anchors, Seat};
+use crate::state::{Anchors, VoterAddress};
 
 /// Before taking over, a broker gathers what its peers hold, and gives an election its chance.
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
@@ -28,7 +28,7 @@ pub struct TakeOver {
     next_ask: Moment,
     /// The end of the furthest log that a peer has offered, and when it last did.
     offer: Option<(Run, Moment)>,
-    /// A run whose pulse we hold, but whose last answer to this run had none of its own. That pulse came late.
+    /// A run whose heartbeat we hold, but whose last answer to this run had none of its own. That heartbeat came late.
     deposed: Option<Sender>,
 }
 
@@ -70,7 +70,7 @@ impl Member {
     pub(super) fn note_answer(&mut self, now: Moment, from: Sender, news: News) {
         let is_taken_for_controller = self.controller(now) == Some(from);
         if let Some(plan) = self.take_over.as_mut().filter(|_| is_taken_for_controller) {
-            plan.deposed = news.pulse.is_none().then_some(from);
+            plan.deposed = news.heartbeat.is_none().then_some(from);
         }
     }
 
@@ -133,10 +133,10 @@ impl Member {
                 .to_owned(),
         };
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
-        state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
+        state.seat(vec![VoterAddress { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
         self.is_restart = false;
-        self.pulses.expire(now);
+        self.heartbeats.expire(now);
         self.consensus.give_up_forgotten();
         self.consensus.take_for_original();
         self.consensus.enter_term(now, state.term);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 
 use super::tree::{Branches, branches};
 use crate::log::Log;
@@ -37,15 +37,16 @@ pub struct Relay {
 impl Relay {
     pub fn take_place(&mut self, state: &State, me: BrokerId) {
         let before = std::mem::replace(&mut self.branches, branches(state, me));
-        let stopped = state.image.brokers().filter(|broker| broker.health.duty == Duty::Stopped);
+        let stopped =
+            state.image.brokers().filter(|broker| broker.health.broker_state == BrokerState::Stopped);
         let stopped = stopped.map(|broker| broker.registration.peer_address);
         self.leaving.extend(stopped.filter(|address| before.children.contains(address)));
     }
 
-    /// Passes on what was applied since the last call, or else a new pulse.
-    pub fn push(&mut self, state: &State, log: &Log, new_pulse: bool, out: &mut Vec<(SocketAddr, Body)>) {
+    /// Passes on what was applied since the last call, or else a new heartbeat.
+    pub fn push(&mut self, state: &State, log: &Log, new_heartbeat: bool, out: &mut Vec<(SocketAddr, Body)>) {
         let moved = state.index() > self.pushed;
-        if !moved && !new_pulse {
+        if !moved && !new_heartbeat {
             return;
         }
         let is_small =
@@ -109,12 +110,12 @@ mod tests {
 
     use super::*;
     use crate::log::{Entry, Position, Run};
-    use crate::state::Seat;
+    use crate::state::VoterAddress;
 
     #[test]
     fn a_voter_gets_the_entries_that_it_lacks_however_much_others_have_pulled() {
         let (voter, other) = (BrokerId(0), BrokerId(1));
-        let seat = Seat { id: voter, address: ([10, 0, 0, 1], 9093).into() };
+        let seat = VoterAddress { id: voter, address: ([10, 0, 0, 1], 9093).into() };
         let mut state = State::founded(ClusterId::default(), vec![seat]);
         let after = Position { term: state.term, index: state.index() };
         let mut log = Log::starting_after(after);

@@ -25,7 +25,7 @@ pub struct Branches {
 pub fn branches(state: &State, me: BrokerId) -> Branches {
     let voters = state.voter_ids();
     let live = state.image.brokers().filter(|broker| broker.is_live());
-    let (slow, prompt): (Vec<_>, Vec<_>) = live.partition(|broker| broker.health.duty.is_sidelined());
+    let (slow, prompt): (Vec<_>, Vec<_>) = live.partition(|broker| broker.health.broker_state.is_sidelined());
     let (mut top, mut rest): (Vec<_>, Vec<_>) =
         prompt.iter().map(|it| it.id()).partition(|id| voters.contains(id));
     rest.extend(slow.iter().map(|it| it.id()).filter(|id| !voters.contains(id)));

@@ -76,7 +76,7 @@ impl Writes {
         }
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
         if let Some((_, step)) = &self.log {
-            memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared, self.applied);
+            memo::leave(disk, &self.line, step.hard_state, step.run.end(), self.shared, self.applied);
         }
         if self.witnessed_changed {
             memo::take_back(disk, self.identity.cluster, self.identity.witnessed);
@@ -115,7 +115,7 @@ impl Writes {
 
 impl Step {
     pub(super) fn encode_for(&self, file: &dyn File) -> Vec<u8> {
-        encode(&(self.promise, &self.run, Origin { birth: file.birth(), ..self.origin }))
+        encode(&(self.hard_state, &self.run, Origin { birth: file.birth(), ..self.origin }))
     }
 }
 

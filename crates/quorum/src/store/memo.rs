@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Incarnation, decode, encode, or_default};
 use shoal_disk::Disk;
 
-use super::{Promise, Stored, frames};
+use super::{HardState, Stored, frames};
 use crate::log::Position;
 use crate::state::State;
 
@@ -18,7 +18,7 @@ pub const LONGEST_LINE: usize = 4;
 #[derive(Serialize, Deserialize)]
 struct Memo {
     line: Vec<Incarnation>,
-    promise: Promise,
+    hard_state: HardState,
     log_end: Position,
     /// The cluster, if it had several voters.
     shared: Option<ClusterId>,
@@ -48,13 +48,13 @@ pub fn last_decision(disk: &dyn Disk) -> Option<(ClusterId, Position)> {
 pub fn leave(
     disk: &dyn Disk,
     line: &[Incarnation],
-    promise: Promise,
+    hard_state: HardState,
     log_end: Position,
     shared: Option<ClusterId>,
     applied: Position,
 ) {
     let mut bytes = Vec::new();
-    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), promise, log_end, shared, applied }));
+    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), hard_state, log_end, shared, applied }));
     disk.leave_memo(&bytes);
 }
 
@@ -63,8 +63,8 @@ pub fn leave(
 pub fn take_back(disk: &dyn Disk, cluster: ClusterId, witnessed: Position) {
     let is_beyond =
         |it: &Memo| it.shared == Some(cluster) && (1..=it.applied.index).contains(&witnessed.index);
-    if let Some(Memo { line, promise, log_end, shared, .. }) = read(disk).filter(is_beyond) {
-        leave(disk, &line, promise, log_end, shared, witnessed);
+    if let Some(Memo { line, hard_state, log_end, shared, .. }) = read(disk).filter(is_beyond) {
+        leave(disk, &line, hard_state, log_end, shared, witnessed);
     }
 }
 
@@ -80,14 +80,14 @@ pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarna
     }
     line.truncate(LONGEST_LINE - 1);
     line.push(me);
-    leave(disk, &line, stored.promise, stored.log.end(), shared, applied);
+    leave(disk, &line, stored.hard_state, stored.log.end(), shared, applied);
     line
 }
 
 impl Memo {
     /// The disk may hold more, since a process can die between a write and its memo.
-    fn is_honoured_by(&self, Stored { log, promise: found, .. }: &Stored) -> bool {
-        let Promise { term, vote, committed, .. } = self.promise;
+    fn is_honoured_by(&self, Stored { log, hard_state: found, .. }: &Stored) -> bool {
+        let HardState { term, vote, committed, .. } = self.hard_state;
         let keeps_vote = found.term > term || found.term == term && (vote.is_none() || found.vote == vote);
         let keeps_log =
             log.position(self.log_end.index) == Some(self.log_end) && found.committed >= committed;

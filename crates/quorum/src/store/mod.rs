@@ -17,7 +17,7 @@ use shoal_base::{BrokerId, ClusterId, Incarnation, or_default};
 pub use self::job::{Done, Job};
 pub use self::memo::{LONGEST_LINE, last_decision};
 pub use self::recover::{Found, StartError, recover};
-pub use self::writer::{Ticket, Writer};
+pub use self::writer::{Lsn, Writer};
 use crate::log::{Log, Position, Run};
 use crate::state::State;
 
@@ -37,7 +37,7 @@ pub struct Identity {
 
 /// Raft's hard state. `committed` is never worth a sync of its own, but is written with every entry.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Promise {
+pub struct HardState {
     pub term: u64,
     pub vote: Option<BrokerId>,
     /// The log was copied from peers onto an empty disk, or cut at some damage, and no controller has yet brought it
@@ -60,7 +60,7 @@ pub struct Past {
 /// One sync's worth of the log file. The run replaces whatever followed its place.
 #[derive(Debug, Serialize, Deserialize)]
 struct Step {
-    promise: Promise,
+    hard_state: HardState,
     run: Run,
     #[serde(deserialize_with = "or_default")]
     origin: Origin,
@@ -85,7 +85,7 @@ impl Past {
 pub struct Stored {
     pub state: State,
     pub log: Log,
-    pub promise: Promise,
+    pub hard_state: HardState,
     pub past: Past,
     /// The machine remembers more than this, from a time when there were several voters.
     pub had_later_voters: bool,
@@ -97,7 +97,7 @@ impl Stored {
     pub fn at(state: State) -> Self {
         let log = Log::starting_after(Position { term: state.term, index: state.index() });
         Self {
-            promise: Promise { term: state.term, vote: None, blank: false, committed: state.index() },
+            hard_state: HardState { term: state.term, vote: None, blank: false, committed: state.index() },
             past: Past::default(),
             had_later_voters: false,
             has_copied_files: false,

@@ -109,15 +109,15 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             let file = disk.open(LOG)?;
             let mut steps = log_file[snapshot_bytes as usize..sound_bytes as usize].to_vec();
             if frames::find(rest).is_some() {
-                let (term, kept) = (stored.promise.term, stored.log.end().index);
+                let (term, kept) = (stored.hard_state.term, stored.log.end().index);
                 if is_alone && config.take_over.is_none_or(|given| given < term) {
                     return Err(StartError::Damaged { term, kept });
                 }
                 tracing::warn!(kept, "the metadata log is damaged; keeping the entries before the damage");
-                stored.promise.blank = true;
+                stored.hard_state.blank = true;
                 stored.past.is_first = false;
                 let run = Run { after: stored.log.end(), entries: Vec::new() };
-                let step = Step { promise: stored.promise, run, origin: stored.past.origin() };
+                let step = Step { hard_state: stored.hard_state, run, origin: stored.past.origin() };
                 frames::push(&mut steps, &step.encode_for(&*file));
             }
             // The last run may have died between a write and its sync, and we are about to vouch for it.
@@ -183,14 +183,14 @@ fn replay(mut stored: Stored, rest: &mut &[u8], birth: Option<u64>) -> Result<St
     loop {
         let mut beyond = *rest;
         let step = decoded::<Step>(frames::take(&mut beyond))?;
-        let fits = |Step { promise, run, .. }: &Step| {
+        let fits = |Step { hard_state, run, .. }: &Step| {
             stored.log.position(run.after.index) == Some(run.after)
-                && run.is_possible_in(promise.term)
-                && (stored.promise.committed..=run.end().index).contains(&promise.committed)
+                && run.is_possible_in(hard_state.term)
+                && (stored.hard_state.committed..=run.end().index).contains(&hard_state.committed)
         };
-        let Some(Step { promise, run, origin }) = step.filter(fits) else { return Ok(stored) };
+        let Some(Step { hard_state, run, origin }) = step.filter(fits) else { return Ok(stored) };
         stored.log.splice(run);
-        stored.promise = promise;
+        stored.hard_state = hard_state;
         stored.past.is_first = origin.is_first;
         stored.past.is_copy =
             origin.is_copy || origin.birth.zip(birth).is_some_and(|(then, now)| then != now);

@@ -8,7 +8,7 @@ use shoal_base::{Moment, Threshold, Version, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
-use super::{Done, Identity, Job, Past, Promise, Step, memo};
+use super::{Done, HardState, Identity, Job, Past, Step, memo};
 use crate::log::{Log, Position};
 use crate::state::State;
 
@@ -25,7 +25,7 @@ const RETRY_WHEN_FULL: Duration = Duration::from_millis(500);
 
 /// Counts jobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
+pub struct Lsn(u64);
 
 /// Ordered so that the greater need covers the lesser.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +52,8 @@ pub struct Writer {
     snapshot_bytes: u64,
     /// What the reserve held after the last job.
     reserved: u64,
-    started: Ticket,
-    finished: Ticket,
+    started: Lsn,
+    finished: Lsn,
     running_since: Option<Moment>,
     /// The last job that was started changes nothing but `witnessed`, on which no promise rests.
     is_advisory: bool,
@@ -76,8 +76,8 @@ impl Writer {
             file_bytes: 0,
             snapshot_bytes: 0,
             reserved: 0,
-            started: Ticket(0),
-            finished: Ticket(0),
+            started: Lsn(0),
+            finished: Lsn(0),
             running_since: None,
             is_advisory: false,
             refused: None,
@@ -124,20 +124,20 @@ impl Writer {
     }
 
     /// The job after which every change to the log so far is durable.
-    pub fn ticket(&self) -> Ticket {
-        Ticket(self.started.0 + u64::from(self.need != Need::Nothing))
+    pub fn lsn(&self) -> Lsn {
+        Lsn(self.started.0 + u64::from(self.need != Need::Nothing))
     }
 
-    pub fn has_synced(&self, ticket: Ticket) -> bool {
-        self.finished >= ticket
+    pub fn has_synced(&self, lsn: Lsn) -> bool {
+        self.finished >= lsn
     }
 
     pub fn is_clean(&self) -> bool {
-        self.has_synced(self.ticket())
+        self.has_synced(self.lsn())
     }
 
     pub fn has_written(&self) -> bool {
-        self.finished > Ticket(0)
+        self.finished > Lsn(0)
     }
 
     pub fn stalled_for(&self, now: Moment) -> Duration {
@@ -161,13 +161,13 @@ impl Writer {
         now: Moment,
         state: &State,
         log: &Log,
-        promise: Promise,
+        hard_state: HardState,
         past: &Past,
     ) -> Option<Job> {
         let job = if self.started > self.finished {
             self.refused.take_if(|(_, at)| *at <= now)?.0
         } else {
-            let log = self.next_log_write(state, log, promise, past);
+            let log = self.next_log_write(state, log, hard_state, past);
             let identity_changed = mem::take(&mut self.identity_changed);
             let witnessed_changed = mem::take(&mut self.witnessed_changed);
             if log.is_none() && !identity_changed && !witnessed_changed {
@@ -214,7 +214,7 @@ impl Writer {
         &mut self,
         state: &State,
         log: &Log,
-        promise: Promise,
+        hard_state: HardState,
         past: &Past,
     ) -> Option<(Place, Step)> {
         let end = log.end().index;
@@ -229,8 +229,8 @@ impl Writer {
         let is_rewrite = matches!(place, Place::After(_));
         mark!("quorum: a long log is rewritten", if is_rewrite && self.file_bytes > self.rewrite_beyond());
         let run = log.run(after, end).expect("the log reaches back that far");
-        self.stored_commit = promise.committed;
-        Some((place, Step { promise, run, origin: past.origin() }))
+        self.stored_commit = hard_state.committed;
+        Some((place, Step { hard_state, run, origin: past.origin() }))
     }
 
     /// Returns where the synced log now ends, if it was written.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_metadata::{Duty, Record};
+use shoal_metadata::{BrokerState, Record};
 
 use crate::world::{World, address, id, ms};
 
@@ -11,7 +11,7 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     let mut world = World::formed(1, 3, 3);
     let [leader, forgetful, outsider] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.isolate(&[outsider]);
-    world.commit(vec![Record::HealthChanged(id(outsider), Duty::Fenced.into())]);
+    world.commit(vec![Record::HealthChanged(id(outsider), BrokerState::Fenced.into())]);
     world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
     world.run(ms(500));
     assert_eq!(world.quorum(forgetful).status(world.time()).anchors.len(), 2);
@@ -79,7 +79,7 @@ fn anchors_that_are_being_lifted_let_nothing_be_decided_that_they_could_forget()
         world.run(ms(500));
         world.cuts.clear();
         world.run(ms(500));
-        world.decide(leader, vec![Record::HealthChanged(id(outsider), Duty::Serving.into())]);
+        world.decide(leader, vec![Record::HealthChanged(id(outsider), BrokerState::Serving.into())]);
         world.run(moment);
         deafen(&mut world, follower);
         try_to_fork(&mut world, [follower, leader, outsider])
@@ -97,7 +97,7 @@ fn one_voter_fenced() -> (World, [usize; 3]) {
     let mut world = World::formed(1, 3, 3);
     let roles @ [.., outsider] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.isolate(&[outsider]);
-    world.commit(vec![Record::HealthChanged(id(outsider), Duty::Fenced.into())]);
+    world.commit(vec![Record::HealthChanged(id(outsider), BrokerState::Fenced.into())]);
     (world, roles)
 }
 
@@ -152,8 +152,8 @@ fn no_change_of_voters_lifts_the_anchors_that_a_stopping_voter_leaves_behind() {
     let mut world = World::formed(1, 4, 3);
     let [leader, stopping, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.cut_power(silent);
-    world.commit(vec![Record::HealthChanged(id(silent), Duty::Fenced.into())]);
-    world.commit(vec![Record::HealthChanged(id(stopping), Duty::Stopped.into())]);
+    world.commit(vec![Record::HealthChanged(id(silent), BrokerState::Fenced.into())]);
+    world.commit(vec![Record::HealthChanged(id(stopping), BrokerState::Stopped.into())]);
     world.run(ms(300));
     world.with(leader, |process, _| process.quorum.want_voters([leader, silent, 3].map(id).into()));
     world.run(ms(500));

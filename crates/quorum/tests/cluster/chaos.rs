@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_disk::MemoryDisk;
-use shoal_metadata::{Duty, Record, Settings};
+use shoal_metadata::{BrokerState, Record, Settings};
 
 use crate::world::{World, id, ms};
 
@@ -74,8 +74,8 @@ fn load(world: &mut World) {
         let anyone = id(world.rng.random_range(0..world.machines.len()));
         let records = match world.rng.random_range(0..60) {
             0 => vec![ballast(world), Record::SettingsChanged(Box::default())],
-            1..=3 => vec![Record::HealthChanged(anyone, Duty::Fenced.into())],
-            4..=12 => vec![Record::HealthChanged(anyone, Duty::Serving.into())],
+            1..=3 => vec![Record::HealthChanged(anyone, BrokerState::Fenced.into())],
+            4..=12 => vec![Record::HealthChanged(anyone, BrokerState::Serving.into())],
             _ => Vec::new(),
         };
         if world.machines[leader].paused_until <= world.now {

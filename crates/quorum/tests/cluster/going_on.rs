@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_disk::MemoryDisk;
-use shoal_metadata::{Absence, Duty, Record, Settings};
+use shoal_metadata::{Absence, BrokerState, Record, Settings};
 
 use crate::world::{World, address, id, ms};
 
@@ -184,7 +184,7 @@ fn anchors_that_have_all_gone_back_wait_for_the_voter_that_had_returned() {
     let mut world = World::formed(1, 3, 3);
     let [leader, follower, third] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.crash(third);
-    world.commit(vec![Record::HealthChanged(id(third), Duty::Fenced.into())]);
+    world.commit(vec![Record::HealthChanged(id(third), BrokerState::Fenced.into())]);
     world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(third)));
     world.run(ms(2000));
     assert_eq!(world.quorum(follower).status(world.time()).anchors.len(), 2);

@@ -338,7 +338,7 @@ fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_kn
     assert!(world.leader().is_none(), "the former voters have elected");
 }
 
-/// The last pulses of the leader are held up on their way, and reach the run that is about to take over.
+/// The last heartbeats of the leader are held up on their way, and reach the run that is about to take over.
 #[test]
 fn a_take_over_is_not_called_off_by_the_late_words_of_a_leader_that_has_stepped_down() {
     let mut world = World::formed(1, 5, 5);
@@ -364,9 +364,9 @@ fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
     assert_eq!(world.quorum(heir).voters().len(), 3);
 }
 
-/// A broker that has stalled passes on a pulse of a term that the heir itself has ended, and whose controller has left.
+/// A broker that has stalled passes on a heartbeat of a term that the heir itself has ended, and whose controller has left.
 #[test]
-fn a_take_over_is_not_called_off_by_the_pulse_of_an_earlier_term() {
+fn a_take_over_is_not_called_off_by_the_heartbeat_of_an_earlier_term() {
     let mut world = World::formed(1, 5, 3);
     let (former, stalled) = (world.leader().unwrap(), 4);
     let voters = Vec::from_iter((0..4).filter(|&n| n != former).map(id));

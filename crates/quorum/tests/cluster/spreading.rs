@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use shoal_base::{PartitionId, TopicId};
-use shoal_metadata::{Duty, Partition, Record};
+use shoal_metadata::{BrokerState, Partition, Record};
 
 use crate::world::{World, id, ms};
 
 fn fence(brokers: &[usize]) -> Vec<Record> {
-    brokers.iter().map(|n| Record::HealthChanged(id(*n), Duty::Fenced.into())).collect()
+    brokers.iter().map(|n| Record::HealthChanged(id(*n), BrokerState::Fenced.into())).collect()
 }
 
 #[track_caller]

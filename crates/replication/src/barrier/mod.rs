@@ -5,7 +5,7 @@
 //! tell it, since a machine may be stopped together with all its clocks. Only the answer to a later question can. So arrivals
 //! and questions take their numbers from one counter, and one question serves all requests before it.
 //!
-//! - The controller's answer, the *echo*, is Raft's ReadIndex. From the image of that index on, we know every earlier decision.
+//! - The controller's answer, the *read index*, is Raft's ReadIndex. From the image of that index on, we know every earlier decision.
 //! - For one partition, the other replicas that count will do instead, since any successor is one of them. Each names the
 //!   partitions that have changed since our image. A follower waits for every such change, and a leader only for a later epoch.
 //! - A leader needs neither once a later write is committed, so a consumer at the end of its log asks nobody.
@@ -29,13 +29,13 @@ use crate::Replicas;
 use crate::context::Context;
 use crate::message::{Message, News};
 use crate::notice::{Notice, Output, Refusal, Waiter};
-use crate::patience::GIVE_UP;
 use crate::role::Role;
+use crate::timeouts::GIVE_UP;
 
 /// If a replica has taken longer than this, now or last time, the controller is asked too.
 const QUICK: Duration = Duration::from_millis(10);
 /// Only questions to the controller can be lost without our knowing.
-const ECHO_AGAIN: Duration = Duration::from_millis(200);
+const READ_INDEX_AGAIN: Duration = Duration::from_millis(200);
 /// On one link. With only one, a read could wait for two round trips.
 const QUESTIONS_IN_FLIGHT: usize = 4;
 
@@ -49,7 +49,7 @@ pub enum Claim {
     /// These records are there.
     Presence,
     /// There are no more. A machine that was put back with its memory has lost some, and its replicas know that where the
-    /// controller does not. So while all of them are live, an echo needs the answer of one beside it. A leader counts only those
+    /// controller does not. So while all of them are live, a read index needs the answer of one beside it. A leader counts only those
     /// whose logs it has compared with its own.
     Absence,
 }
@@ -101,12 +101,12 @@ impl Waiting {
 
 impl Barrier {
     /// Whether our image has every decision from before this round.
-    pub fn is_echoed(&self, round: u64) -> bool {
+    pub fn has_read_index(&self, round: u64) -> bool {
         self.controller.answer_for(round).is_some()
     }
 
     /// To be called again while it is needed.
-    pub fn want_echo(&mut self, round: u64) {
+    pub fn want_read_index(&mut self, round: u64) {
         self.controller.want(round);
     }
 
@@ -194,22 +194,22 @@ impl Replicas {
     }
 
     /// For a request that needs every decision from before it arrived. To be called again while it waits.
-    pub fn ask_for_echo(&mut self, Arrival(round): Arrival) {
-        self.cx.barrier.want_echo(round);
+    pub fn ask_for_read_index(&mut self, Arrival(round): Arrival) {
+        self.cx.barrier.want_read_index(round);
     }
 
-    /// When the controller issued that echo, once the image has reached it.
-    pub fn echo_for(&self, Arrival(round): Arrival) -> Option<Issued> {
+    /// When the controller issued that read index, once the image has reached it.
+    pub fn read_index_for(&self, Arrival(round): Arrival) -> Option<Issued> {
         self.cx.barrier.controller.answer_for(round).copied()
     }
 
-    pub fn handle_echo(&mut self, now: Now, round: u64, index: u64, issued: Issued) {
+    pub fn handle_read_index(&mut self, now: Now, round: u64, index: u64, issued: Issued) {
         self.set_time(now);
         self.cx
             .barrier
             .controller
             .hear(now.at, Answer { round: round.min(self.cx.rounds), index, with: issued });
-        self.accept_echo();
+        self.accept_read_index();
     }
 
     pub(crate) fn answer_question(&mut self, from: BrokerId, round: u64, their_index: u64) {
@@ -254,7 +254,7 @@ impl Replicas {
     }
 
     /// To be called once an image has been acted on.
-    pub(crate) fn accept_echo(&mut self) {
+    pub(crate) fn accept_read_index(&mut self) {
         self.cx.barrier.review_by(self.cx.now.at);
         if self.cx.barrier.controller.reach(self.cx.image.index) {
             self.carry_out_expiries();
@@ -264,7 +264,7 @@ impl Replicas {
     /// Lets those go who have passed, and asks again for the others.
     pub(crate) fn review_barrier(&mut self) {
         let now = self.cx.now.at;
-        self.cx.barrier.controller.give_up_after(now, ECHO_AGAIN);
+        self.cx.barrier.controller.give_up_after(now, READ_INDEX_AGAIN);
         if self.cx.barrier.review_at.take_if(|at| *at <= now).is_none() {
             return;
         }
@@ -284,7 +284,7 @@ impl Replicas {
         let barrier = &mut self.cx.barrier;
         let mut rounds = readers.values().map(|&(round, _)| round).chain(waiters.iter().map(|it| it.round));
         let pause =
-            if rounds.all(|round| barrier.controller.is_asked_for(round)) { ECHO_AGAIN } else { QUICK };
+            if rounds.all(|round| barrier.controller.is_asked_for(round)) { READ_INDEX_AGAIN } else { QUICK };
         barrier.review_at = waiters.front().map(|oldest| oldest.since + GIVE_UP);
         (barrier.readers, barrier.waiters) = (readers, waiters);
         barrier.review_by(now + pause);
@@ -299,7 +299,7 @@ impl Replicas {
             }
         }
         if barrier.controller.ask(now.at, *round, 1) {
-            outputs.push(Output::Ask(Request::UrgentEcho(*round)));
+            outputs.push(Output::Ask(Request::UrgentReadIndex(*round)));
         }
     }
 
@@ -334,10 +334,10 @@ impl Replicas {
         let has_answered = |peer| {
             is_compared(peer) && barrier.peers.get(&peer).is_some_and(|it| it.answer_for(round).is_some())
         };
-        if barrier.is_echoed(round)
+        if barrier.has_read_index(round)
             && (claim == Claim::Presence || peers.clone().any(|it| has_answered(it) || !image.is_live(it)))
         {
-            mark!("replication: an echo lets a read pass");
+            mark!("replication: a read index lets a read pass");
             return true;
         }
         for peer in peers {

@@ -70,7 +70,7 @@ impl<T> Source<T> {
     }
 
     /// Takes the questions that have gone unanswered for so long to be lost.
-    pub fn give_up_after(&mut self, now: Moment, patience: Duration) {
-        self.in_flight.retain(|&(_, asked_at)| now - asked_at < patience);
+    pub fn give_up_after(&mut self, now: Moment, timeouts: Duration) {
+        self.in_flight.retain(|&(_, asked_at)| now - asked_at < timeouts);
     }
 }

@@ -1,6 +1,6 @@
 //! Feeding followers that are behind, as fast as that leaves live writes alone.
 //!
-//! What is still in memory, or little, goes in [rounds] of batches, on the link and through the follower's journal. The rest
+//! What is still in memory, or little, goes in [rounds] of batches, on the link and through the follower's WAL. The rest
 //! is [sent](sender) and [received](receiver) as a *transfer*: whole ranges of segments, on [connections](bulk) of their own.
 //! Both keep a [window] in flight that covers the round trip, and both obey the broker's [pace].
 

@@ -1,4 +1,4 @@
-//! Feeding a follower with batches, which share the link and its journal with live writes.
+//! Feeding a follower with batches, which share the link and its WAL with live writes.
 //!
 //! A poll sends one round to each follower, so no turn of either broker is long. Rounds do not wait for each other.
 //!

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, mark};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Lookup;
 
 use super::Leader;
@@ -183,7 +183,7 @@ impl Progress {
         };
         let least = if self.counts() { 32 * RANGE_BYTES.get() } else { RANGE_BYTES.get() / 4 };
         cx.log(session.partition).bytes_on_disk_after(sent) >= least as u64
-            && self.standing != Standing::Trusted
+            && self.replica_state != ReplicaState::Trusted
             && !(self.is_full || self.is_damaged || self.is_throttled_hard(cx))
             && !self.last_transfer.as_deref().is_some_and(is_recent)
     }

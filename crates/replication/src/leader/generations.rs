@@ -7,7 +7,7 @@
 //! - **Readers get past a skip** only once every follower that counts is of the new generation, so that any successor serves the same.
 
 use shoal_base::{BrokerId, mark};
-use shoal_metadata::{Motion, Standing};
+use shoal_metadata::{ReassignmentRole, ReplicaState};
 use shoal_storage::{Generation, Provenance};
 
 use super::Leader;
@@ -15,14 +15,14 @@ use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
 
 impl Leader {
-    /// To be called when the metadata has changed, and when the log has been mended.
+    /// To be called when the metadata has changed, and when the log has been repaired.
     pub fn review_generation(&mut self, cx: &mut Context) {
         let (id, log, skips) = (self.id, cx.log(self.id), cx.image.skips(self.id));
         if !log.generation().knows(skips) || !log.has_basis_of(log.provenance()) {
             mark!("replication: a leader begins a generation");
             cx.store.begin_generation(id, Generation::begun(cx.me.incarnation, cx.now.at, skips));
             for follower in &mut self.followers {
-                follower.is_damaged |= follower.standing != Standing::Trusted;
+                follower.is_damaged |= follower.replica_state != ReplicaState::Trusted;
             }
             self.matched_sessions().for_each(|(to, session)| tell(cx, to, session, true));
         }
@@ -55,7 +55,9 @@ impl Leader {
     pub fn may_step_over_skips(&self, cx: &Context) -> bool {
         let (ours, partition) = (cx.log(self.id).generation(), cx.image.partition(self.id));
         let is_leaving = |broker| {
-            partition.and_then(|it| it.replica(broker)).is_some_and(|it| it.motion == Motion::Leaving)
+            partition
+                .and_then(|it| it.replica(broker))
+                .is_some_and(|it| it.reassignment_role == ReassignmentRole::Leaving)
         };
         self.followers.iter().filter(|it| it.counts()).all(|it| {
             it.generation.is_shared_with(ours)

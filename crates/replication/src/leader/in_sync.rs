@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, mark};
-use shoal_metadata::{InSyncProposal, Purpose, Standing, Task};
+use shoal_metadata::{InSyncProposal, Purpose, ReplicaState, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
@@ -12,10 +12,10 @@ use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
-use crate::patience::{
+use crate::review::Asks;
+use crate::timeouts::{
     ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE,
 };
-use crate::review::Asks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fitness {
@@ -55,7 +55,8 @@ impl Leader {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
             asks.proposals.extend(self.proposal.as_deref().cloned());
-        } else if self.proposal.is_none() && self.must_cut_overhang(cx, &lags) && self.asked.again(cx) {
+        } else if self.proposal.is_none() && self.must_cut_uncommitted_tail(cx, &lags) && self.asked.again(cx)
+        {
             asks.renewals.push((self.id, self.epoch));
         }
 
@@ -66,7 +67,7 @@ impl Leader {
             && self.pause_between_asks(&lags) == ASK_AGAIN_AT_LEISURE;
         self.watched = is_deleting
             || self.stuck
-            || self.drought.is_on()
+            || self.write_stall.is_on()
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || !self.doubted.is_empty()
@@ -79,12 +80,13 @@ impl Leader {
         self.watched
     }
 
-    pub fn has_long_drought(&self, now: Moment) -> bool {
-        self.drought.is_long(now)
+    pub fn has_long_write_stall(&self, now: Moment) -> bool {
+        self.write_stall.is_long(now)
     }
 
     fn pause_between_asks(&self, lags: &[Duration]) -> Duration {
-        let trusted = self.followers.iter().filter(|it| it.live && it.standing == Standing::Trusted).count();
+        let trusted =
+            self.followers.iter().filter(|it| it.live && it.replica_state == ReplicaState::Trusted).count();
         let all_prompt =
             self.followers.iter().zip(lags).all(|(it, &lag)| !it.counts() || it.live && lag < SLOW);
         let writable = !self.stuck && 1 + trusted >= self.min_isr && all_prompt;
@@ -92,12 +94,12 @@ impl Leader {
     }
 
     /// A follower that could be spared has been proposed for dropping by the time that it is slow.
-    fn must_cut_overhang(&self, cx: &Context, lags: &[Duration]) -> bool {
+    fn must_cut_uncommitted_tail(&self, cx: &Context, lags: &[Duration]) -> bool {
         self.followers.iter().zip(lags).any(|(it, &lag)| lag >= SLOW && self.needless_from(cx, it).is_some())
     }
 
     fn has_successor(&self) -> bool {
-        self.followers.iter().any(|follower| follower.live && follower.standing == Standing::Trusted)
+        self.followers.iter().any(|follower| follower.live && follower.replica_state == ReplicaState::Trusted)
     }
 
     fn rethink(&mut self, cx: &mut Context, lags: &[Duration]) {
@@ -105,8 +107,8 @@ impl Leader {
             self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
         let short_handed = 1 + keeping_up.clone().count() < self.min_isr;
         // A sidelined follower is in the ISR only for as long as the others are too few.
-        let healthy =
-            keeping_up.filter(|(f, _)| f.standing == Standing::Trusted && !cx.is_sidelined(f.broker));
+        let healthy = keeping_up
+            .filter(|(f, _)| f.replica_state == ReplicaState::Trusted && !cx.is_sidelined(f.broker));
         let can_spare_sidelined = 1 + healthy.count() >= self.min_isr;
         let judge = |(follower, &lag): (&Progress, _)| match can_spare_sidelined
             && cx.is_sidelined(follower.broker)
@@ -126,8 +128,8 @@ impl Leader {
 
         let judged =
             || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
-        let admits =
-            judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
+        let admits = judged()
+            .any(|(f, fitness, _)| fitness == Fitness::Fit && f.replica_state != ReplicaState::Trusted);
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
         let heard = judged().filter(|(follower, ..)| follower.durability.records.synced.is_some());
@@ -152,7 +154,7 @@ impl Leader {
 
         let mut members = SmallVec::from_slice(&[(cx.me.id, cx.me.incarnation)]);
         for (follower, fitness, _) in judged() {
-            let is_trusted = follower.standing == Standing::Trusted;
+            let is_trusted = follower.replica_state == ReplicaState::Trusted;
             if fitness == Fitness::Fit || (is_trusted && is_spared(follower)) {
                 members.push((follower.broker, follower.incarnation));
             } else if is_trusted {
@@ -171,12 +173,12 @@ impl Leader {
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
         let longest = cx.image.settings().longest_follower_lag;
-        let patience = match (follower.standing, &follower.feed) {
-            (Standing::Trusted, Feed::Streaming { .. }) => longest,
-            (Standing::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
+        let timeouts = match (follower.replica_state, &follower.feed) {
+            (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
+            (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
             _ => SLOW,
         };
-        if !follower.live || lag >= patience || follower.is_damaged {
+        if !follower.live || lag >= timeouts || follower.is_damaged {
             return Fitness::Unfit;
         }
         let log = cx.log(self.id);
@@ -189,13 +191,13 @@ impl Leader {
             && follower.promised() >= log.promised();
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
-        match follower.standing {
-            Standing::Trusted => Fitness::Fit,
-            Standing::Suspect => fit_or_nearly,
+        match follower.replica_state {
+            ReplicaState::Trusted => Fitness::Fit,
+            ReplicaState::Suspect => fit_or_nearly,
             // Writes wait for whoever has been proposed until a controller has answered.
-            Standing::Behind if cx.controller.is_none() => Fitness::Unfit,
-            Standing::Behind if follower.joining => fit_or_nearly,
-            Standing::Behind => {
+            ReplicaState::Behind if cx.controller.is_none() => Fitness::Unfit,
+            ReplicaState::Behind if follower.joining => fit_or_nearly,
+            ReplicaState::Behind => {
                 let serving = cx.may(follower.broker, Task::StayInSync);
                 let now = cx.now.at;
                 let welcome =
@@ -209,19 +211,22 @@ impl Leader {
         }
     }
 
-    /// A log that cannot be mended may hold the second copy of some record, so it is cut only once the others
+    /// A log that cannot be repaired may hold the second copy of some record, so it is cut only once the others
     /// can do without it, or if no replica could ever take its place. Until then it goes on as the second copy
     /// of new writes.
     fn let_damage_go(&mut self, cx: &mut Context) {
         let irreplaceable = self.followers.len() < self.safe_isr;
         for follower in &mut self.followers {
-            let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
+            let spare =
+                !follower.counts() || (irreplaceable && follower.replica_state == ReplicaState::Suspect);
             let Some(session) = follower.would_cut else { continue };
             let answer = if spare {
                 follower.would_cut = None;
                 follower.durability.forget();
                 FromLeader::Discard
-            } else if follower.standing == Standing::Suspect && matches!(follower.feed, Feed::Damaged) {
+            } else if follower.replica_state == ReplicaState::Suspect
+                && matches!(follower.feed, Feed::Damaged)
+            {
                 FromLeader::CarryOn
             } else {
                 continue;
@@ -239,7 +244,7 @@ impl Leader {
         let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
         let is_overdue = followers_lag.max(own_lag).max(oldest_write.unwrap_or_default()) > GIVE_UP;
-        self.drought.review(cx.now.at, is_overdue);
+        self.write_stall.review(cx.now.at, is_overdue);
         self.stuck = self.isr_size() < self.safe_isr || is_overdue;
         if self.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.

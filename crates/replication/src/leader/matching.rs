@@ -6,7 +6,7 @@
 //! watermarks are compared one by one. `testing/model` shows that each rule here is needed.
 
 use shoal_base::{BrokerId, Offset, PartitionId, mark};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::{Fingerprint, Log};
 
 use super::Leader;
@@ -256,17 +256,18 @@ impl Leader {
         theirs: Position,
         differs_from: Option<Offset>,
     ) -> bool {
-        let could_lead = self.followers.iter().filter(|it| it.broker == to).any(|it| match it.standing {
-            Standing::Trusted => true,
-            Standing::Suspect => theirs.stamp.is_some() && !theirs.is_damaged,
-            Standing::Behind => false,
-        });
+        let could_lead =
+            self.followers.iter().filter(|it| it.broker == to).any(|it| match it.replica_state {
+                ReplicaState::Trusted => true,
+                ReplicaState::Suspect => theirs.stamp.is_some() && !theirs.is_damaged,
+                ReplicaState::Behind => false,
+            });
         let (log, their_epoch) = (cx.log(self.id), theirs.last_committed.map(|it| it.epoch));
         let is_lacking =
             theirs.has_commit_beyond(log) || differs_from.is_some_and(|it| it < theirs.committed);
         let is_later = (their_epoch, theirs.committed) > (log.epoch_at(log.committed() - 1), log.committed());
         let parted_from =
-            cx.image.lineage(self.id).and_then(|it| it.doubted_from(theirs.stamp.max(their_epoch)));
+            cx.image.election_history(self.id).and_then(|it| it.doubted_from(theirs.stamp.max(their_epoch)));
         let was_given_up = parted_from.is_some_and(|from| from < theirs.committed);
         could_lead && (theirs.stamp == Some(self.epoch) || is_lacking && is_later && !was_given_up)
     }

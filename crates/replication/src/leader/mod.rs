@@ -5,12 +5,10 @@
 //! each has synced that high watermark too, or at once if all have [waived](crate::pair) that.
 
 mod deletion;
-mod drought;
 mod feeding;
 mod generations;
 mod in_sync;
 mod matching;
-mod overhang;
 mod pairs;
 mod progress;
 mod readers;
@@ -18,20 +16,24 @@ mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
+mod uncommitted_tail;
+mod write_stall;
 
 use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
-use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Reach, Standing, TopicConfig};
-use shoal_storage::{Cutoffs, History, Log, SequenceCheck, Ticket};
+use shoal_metadata::{
+    BrokerState, InSyncProposal, Partition, Reach, ReassignmentRole, ReplicaState, TopicConfig,
+};
+use shoal_storage::{Cutoffs, History, Log, Lsn, SequenceCheck};
 use smallvec::SmallVec;
 
-use self::drought::Drought;
 pub use self::feeding::{BATCH_OVERHEAD, Fed};
 use self::progress::{Durability, Feed, Progress};
 use self::retries::Doubted;
 use self::settled_start::SettledStart;
 use self::tombstones::OwnPromise;
+use self::write_stall::WriteStall;
 use crate::context::{AfterSync, Asked, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
@@ -48,7 +50,7 @@ pub struct Leader {
     pub committed_within: Reach,
     pub pair: Option<Pair>,
     /// Our own waiver holds once this is synced.
-    waiver: Option<Ticket>,
+    waiver: Option<Lsn>,
     elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
@@ -59,7 +61,7 @@ pub struct Leader {
     min_isr: usize,
     own: Durability,
     /// The ends of our log that `own` has yet to reach.
-    unsynced: VecDeque<(Ticket, Offset)>,
+    unsynced: VecDeque<(Lsn, Offset)>,
     followers: SmallVec<[Progress; 2]>,
     /// Every copy that counts has synced a high watermark of at least this, or has waived that.
     pub acknowledged: Offset,
@@ -77,7 +79,7 @@ pub struct Leader {
     own_promise: OwnPromise,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
-    drought: Drought,
+    write_stall: WriteStall,
     /// It is listed for the next review.
     watched: bool,
     pub usage: UsageCounter,
@@ -106,7 +108,10 @@ impl Leader {
         cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
         let waiver = cx.note_waiver(id, epoch_start).then(|| cx.store.written());
-        cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
+        cx.store.promise(
+            id,
+            cx.image.election_history(id).map_or(0, |election_history| election_history.forgotten_promise),
+        );
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
         cx.after_sync(AfterSync::LeaderHolds(id, epoch));
@@ -135,7 +140,7 @@ impl Leader {
             settled_start: SettledStart::default(),
             own_promise: OwnPromise::default(),
             stuck: false,
-            drought: Drought::default(),
+            write_stall: WriteStall::default(),
             watched: false,
             usage: UsageCounter::default(),
         }
@@ -146,12 +151,13 @@ impl Leader {
         if settled {
             (self.version, self.proposal) = (partition.version, None);
         }
-        if partition.least_in_sync() == 1 && self.safe_isr > 1 && cx.log(self.id).end() > 0 && !cx.disk_full {
+        if partition.lowest_min_isr() == 1 && self.safe_isr > 1 && cx.log(self.id).end() > 0 && !cx.disk_full
+        {
             // What we have so far was written while other disks held it too.
-            cx.store.demand_receipt();
+            cx.store.demand_commit_record();
             cx.store.touch(self.id);
         }
-        self.safe_isr = partition.least_in_sync();
+        self.safe_isr = partition.lowest_min_isr();
         self.min_isr = config.min_in_sync_of(partition);
 
         let log = cx.log(self.id);
@@ -163,15 +169,15 @@ impl Leader {
                 before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
             let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
             let known = known.filter(|follower| follower.incarnation == incarnation);
-            let is_full = cx.image.duty(replica.broker) == Some(Duty::Full);
+            let is_full = cx.image.broker_state(replica.broker) == Some(BrokerState::Full);
             let mut follower = Progress {
-                standing: replica.standing,
+                replica_state: replica.replica_state,
                 live: cx.image.is_live(replica.broker),
-                arriving: replica.motion == Motion::Arriving,
+                arriving: replica.reassignment_role == ReassignmentRole::Arriving,
                 joining,
                 ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
             };
-            let awaited = log.committed() < log.end() || replica.standing == Standing::Suspect;
+            let awaited = log.committed() < log.end() || replica.replica_state == ReplicaState::Suspect;
             if awaited && follower.durability.records.synced < Some(log.end()) {
                 follower.durability.records.owe(log.end(), cx.now.at);
             }
@@ -205,7 +211,7 @@ impl Leader {
     }
 
     fn has_waived(&self, cx: &Context) -> bool {
-        self.waiver.is_some_and(|ticket| ticket <= cx.store.synced())
+        self.waiver.is_some_and(|lsn| lsn <= cx.store.synced())
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -290,7 +296,7 @@ impl Leader {
             }
         }
         if self.safe_isr == 1 {
-            cx.store.demand_receipt();
+            cx.store.demand_commit_record();
         }
         cx.store.append(cx.now, self.id, batch);
         self.unsynced.push_back((cx.store.written(), end));
@@ -341,7 +347,7 @@ impl Leader {
 
     /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
     pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((_, end)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= cx.store.synced()) {
+        while let Some((_, end)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= cx.store.synced()) {
             self.own.records.reach(end, self.unsynced.back().map_or(end, |&(_, last)| last), cx.now.at);
         }
         if self.isr_size() < self.safe_isr {
@@ -402,7 +408,7 @@ impl Leader {
     fn acknowledge(&mut self, cx: &mut Context) {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
             if done.written.is_new {
-                self.drought.end();
+                self.write_stall.end();
                 cx.pace.note_wait(cx.now.at - done.since);
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
@@ -422,7 +428,7 @@ impl Leader {
 
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
-        self.cut_overhang(cx);
+        self.cut_uncommitted_tail(cx);
         let committed = cx.store.save_commit(self.id);
         cx.store.waive(self.id, cx.log(self.id).waived_until().min(committed.max(self.epoch_start)));
         cx.store.stop_leading(self.id);

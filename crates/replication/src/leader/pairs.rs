@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, mark};
-use shoal_metadata::{InSyncProposal, Lineage, Pin, Purpose, Standing, Task};
+use shoal_metadata::{ElectionHistory, InSyncProposal, Pin, Purpose, ReplicaState, Task};
 use shoal_storage::{Certainty, History};
 
 use super::Leader;
@@ -18,8 +18,8 @@ use super::progress::Progress;
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, LastWrites, Message, Position, Session};
 use crate::pair::Pair;
-use crate::patience::{NEW_SESSION, SLOW};
 use crate::review::Asks;
+use crate::timeouts::{NEW_SESSION, SLOW};
 
 /// What a run of a follower has shown in this epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +46,10 @@ pub struct Cut {
 
 impl Leader {
     pub(super) fn pinned(&self, cx: &Context) -> Offset {
-        cx.image.lineage(self.id).and_then(|it| it.pin).map_or(0, |(_, end)| end.min(self.epoch_start))
+        cx.image
+            .election_history(self.id)
+            .and_then(|it| it.pin)
+            .map_or(0, |(_, end)| end.min(self.epoch_start))
     }
 
     /// To be called while no proposal stands.
@@ -57,23 +60,24 @@ impl Leader {
         {
             return;
         }
-        let (with, lineage) = (self.pair.map(|pair| pair.with), cx.image.lineage(self.id));
-        // One that could lead in our place keeps its standing, since it may be we who are cut off.
+        let (with, election_history) = (self.pair.map(|pair| pair.with), cx.image.election_history(self.id));
+        // One that could lead in our place keeps its state, since it may be we who are cut off.
         let is_of_no_help = |(it, &lag): (&Progress, &Duration)| {
-            let is_spare =
-                it.standing == Standing::Suspect || cx.is_demoted(it.broker) || Some(it.broker) == with;
+            let is_spare = it.replica_state == ReplicaState::Suspect
+                || cx.is_demoted(it.broker)
+                || Some(it.broker) == with;
             !it.is_in_sync() || !it.live || is_spare && lag >= NEW_SESSION
         };
         if !self.followers.iter().zip(lags).all(is_of_no_help) {
             return;
         }
-        if lineage.is_some_and(|it| it.was_forced_in(self.epoch)) {
+        if election_history.is_some_and(|it| it.was_forced_in(self.epoch)) {
             mark!("replication: a forced leader serves its whole log alone");
             return self.commit(cx, self.epoch_start);
         }
         let is_valid = |pair: &Pair| {
             pair.matters_to(log)
-                && Some(pair.epoch) >= lineage.and_then(|it| it.pairs_from)
+                && Some(pair.epoch) >= election_history.and_then(|it| it.pairs_from)
                 && cx.image.is_current(pair.with, pair.run)
                 && !cx.image.is_gone(pair.with)
         };
@@ -94,8 +98,10 @@ impl Leader {
     /// If it would on the strength of that log's length, the batches must be compared first. A reverted machine may have
     /// written others at our offsets.
     pub(super) fn would_make_way_for(&self, cx: &Context, broker: BrokerId, theirs: Position) -> bool {
-        let mut unproven =
-            self.followers.iter().filter(|it| it.shown == Shown::Unsure || it.standing != Standing::Trusted);
+        let mut unproven = self
+            .followers
+            .iter()
+            .filter(|it| it.shown == Shown::Unsure || it.replica_state != ReplicaState::Trusted);
         unproven.any(|it| {
             it.broker == broker
                 && self.may_hold_acknowledged(cx, it, theirs)
@@ -134,7 +140,10 @@ impl Leader {
             || self.followers.iter().filter(|it| it.live).filter_map(|it| Some((it, it.cut.as_ref()?)));
         let Some(since) = waiting().map(|(_, cut)| cut.since).min() else { return };
         let may_call = |it: &Progress| {
-            it.live && it.standing == Standing::Trusted && it.cut.is_none() && it.shown != Shown::Covered
+            it.live
+                && it.replica_state == ReplicaState::Trusted
+                && it.cut.is_none()
+                && it.shown != Shown::Covered
         };
         if self.proposal.is_some() || self.followers.iter().any(may_call) && cx.clock.since(since) < SLOW {
             return;
@@ -152,9 +161,9 @@ impl Leader {
 
     /// The followers that could lead, and may take this broker's log for the second copy of records that we lack.
     fn resting_on(&self, cx: &Context, broker: BrokerId) -> impl Iterator<Item = &Progress> + use<'_> {
-        let are_void = cx.image.lineage(self.id).and_then(|it| it.pairs_from) >= Some(self.epoch);
+        let are_void = cx.image.election_history(self.id).and_then(|it| it.pairs_from) >= Some(self.epoch);
         let may_rest = move |it: &&Progress| match it.shown {
-            _ if are_void || it.broker == broker || it.standing != Standing::Trusted => false,
+            _ if are_void || it.broker == broker || it.replica_state != ReplicaState::Trusted => false,
             Shown::Nothing | Shown::Committed => true,
             Shown::Covered | Shown::Unsure => false,
             Shown::Beyond(pair) => pair.with == broker,
@@ -164,30 +173,30 @@ impl Leader {
 
     /// Whether records that the follower is to cut may have been committed with a copy of ours that has since gone back.
     fn may_hold_acknowledged(&self, cx: &Context, follower: &Progress, theirs: Position) -> bool {
-        let lineage = cx.image.lineage(self.id);
+        let election_history = cx.image.election_history(self.id);
         let covered = || self.followers.iter().filter(|it| it.shown == Shown::Covered);
         let is_denied = |pair: Pair| {
-            let is_void = Some(pair.epoch) < lineage.and_then(|it| it.pairs_from);
+            let is_void = Some(pair.epoch) < election_history.and_then(|it| it.pairs_from);
             self.pair.map(Pair::rank) >= Some(pair.rank())
                 || covered().any(|it| (it.broker, it.incarnation) == (pair.with, pair.run))
                 || (pair.with, pair.run) == (cx.me.id, cx.me.incarnation) && is_void
         };
         match follower.shown {
-            _ if covered().any(|it| it.standing == Standing::Trusted) => false,
+            _ if covered().any(|it| it.replica_state == ReplicaState::Trusted) => false,
             Shown::Nothing | Shown::Covered | Shown::Committed => false,
             Shown::Beyond(pair) if is_denied(pair) => false,
-            Shown::Beyond(_) if follower.standing == Standing::Trusted => true,
+            Shown::Beyond(_) if follower.replica_state == ReplicaState::Trusted => true,
             _ if theirs.has_written_over(cx.log(self.id)) => false,
             // Its log would have outranked ours in an election, so it holds all that is committed.
             Shown::Beyond(_) | Shown::Unsure => {
-                let is_current = |it: &Lineage| {
+                let is_current = |it: &ElectionHistory| {
                     it.doubted_from(theirs.stamp).is_none()
                         && (theirs.stamp == self.committed_within.0
                             || theirs.stamp >= it.pin.map(|(epoch, _)| epoch))
                 };
                 (theirs.stamp, theirs.end) > self.committed_within
                     && theirs.stamp == theirs.last.map(|it| it.epoch).filter(|&it| it < self.epoch)
-                    && lineage.is_none_or(is_current)
+                    && election_history.is_none_or(is_current)
             }
         }
     }
@@ -202,6 +211,6 @@ impl Leader {
             && theirs.provenance.generation.is_shared_with(log.generation());
         cx.may(follower.broker, Task::Lead)
             && !theirs.is_full
-            && (follower.standing == Standing::Trusted || is_level)
+            && (follower.replica_state == ReplicaState::Trusted || is_level)
     }
 }

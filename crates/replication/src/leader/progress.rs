@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Offset};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Generation;
 
 use super::deletion::Deletions;
@@ -11,7 +11,7 @@ use super::feeding::LastTransfer;
 use super::matching::Matching;
 use super::pairs::{Cut, Shown};
 use crate::message::Session;
-use crate::patience::Stopwatch;
+use crate::timeouts::Stopwatch;
 
 /// How far a copy has got with each thing that a write waits for.
 #[derive(Default)]
@@ -96,7 +96,7 @@ pub struct Progress {
     pub broker: BrokerId,
     /// All else here was learnt from this run of the broker, and says nothing of a later one.
     pub incarnation: Incarnation,
-    pub standing: Standing,
+    pub replica_state: ReplicaState,
     pub live: bool,
     /// It is being moved or rebuilt here, which may take its time.
     pub arriving: bool,
@@ -133,7 +133,7 @@ impl Progress {
         Self {
             broker,
             incarnation,
-            standing: Standing::Behind,
+            replica_state: ReplicaState::Behind,
             live: false,
             arriving: false,
             joining: false,
@@ -160,16 +160,16 @@ impl Progress {
     }
 
     pub fn is_in_sync(&self) -> bool {
-        self.standing != Standing::Behind
+        self.replica_state != ReplicaState::Behind
     }
 
-    /// Whether its standing may be about to change.
+    /// Whether its state may be about to change.
     pub fn is_unsettled(&self) -> bool {
-        match (self.standing, &self.feed) {
-            (Standing::Trusted, Feed::Damaged) | (Standing::Suspect, _) => self.live,
-            (Standing::Trusted, _)
-            | (Standing::Behind, Feed::None | Feed::Ended { .. } | Feed::Unfit { .. }) => self.joining,
-            (Standing::Behind, _) => self.live,
+        match (self.replica_state, &self.feed) {
+            (ReplicaState::Trusted, Feed::Damaged) | (ReplicaState::Suspect, _) => self.live,
+            (ReplicaState::Trusted, _)
+            | (ReplicaState::Behind, Feed::None | Feed::Ended { .. } | Feed::Unfit { .. }) => self.joining,
+            (ReplicaState::Behind, _) => self.live,
         }
     }
 

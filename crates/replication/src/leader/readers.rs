@@ -1,18 +1,18 @@
 //! The leader's part in [reads at followers](crate::follower_reads).
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::{Standing, Task};
+use shoal_metadata::{ReplicaState, Task};
 
 use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::context::Context;
 use crate::message::{FromLeader, Message};
-use crate::patience::SLOW;
+use crate::timeouts::SLOW;
 
 impl Leader {
     pub fn followers_for_readers(&self, cx: &mut Context) -> Vec<BrokerId> {
         let is_fit = |it: &&Progress| {
-            it.standing == Standing::Trusted
+            it.replica_state == ReplicaState::Trusted
                 && cx.may(it.broker, Task::StayInSync)
                 && matches!(it.feed, Feed::Streaming { .. })
                 && !it.is_damaged

@@ -80,8 +80,8 @@ impl Leader {
     }
 
     /// Refuses the batches that have waited longer for their originals.
-    pub(super) fn give_up_doubted(&mut self, cx: &mut Context, patience: Duration) {
-        let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > patience);
+    pub(super) fn give_up_doubted(&mut self, cx: &mut Context, timeouts: Duration) {
+        let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > timeouts);
         cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
     }
 

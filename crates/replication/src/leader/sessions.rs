@@ -1,7 +1,7 @@
 //! The leader's side of a session: hearing where a follower stands, and telling it where to go on.
 
 use shoal_base::{BrokerId, Offset, mark};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Log;
 
 use super::Leader;
@@ -124,7 +124,7 @@ impl Leader {
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
-    /// One that is no more than the follower's start shows nothing, since it may have skipped an overhang.
+    /// One that is no more than the follower's start shows nothing, since it may have skipped an uncommitted tail.
     fn learn_high_watermark(&mut self, cx: &mut Context, theirs: Position) {
         let (log, committed) = (cx.log(self.id), theirs.committed.min(self.epoch_start));
         if theirs.is_full && theirs.committed > theirs.start && committed > log.committed() {
@@ -150,7 +150,8 @@ impl Leader {
     /// A follower that is trusted has been running all the while, and knows them.
     fn tell_ages(&mut self, cx: &mut Context, to: BrokerId, session: Session, held: Offset) {
         let log = cx.log(self.id);
-        if log.start() < held && self.follower(to).is_some_and(|it| it.standing != Standing::Trusted) {
+        if log.start() < held && self.follower(to).is_some_and(|it| it.replica_state != ReplicaState::Trusted)
+        {
             let ages = log.ages_held(held, cx.store.timekeeper().time(cx.now));
             cx.links.send(to, &Message::ToFollower(session, FromLeader::Ages(ages)));
         }
@@ -190,7 +191,7 @@ impl Leader {
         let committed = cx.log(self.id).committed();
         self.followers
             .iter()
-            .any(|f| f.live && f.standing == Standing::Suspect && f.stranded_at >= Some(committed))
+            .any(|f| f.live && f.replica_state == ReplicaState::Suspect && f.stranded_at >= Some(committed))
     }
 
     /// The others, and any that is still catching up, hear it with their next batch.

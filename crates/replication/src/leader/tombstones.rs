@@ -9,7 +9,7 @@
 //!   elected before it has compacted, its readers wait for that.
 
 use shoal_base::{BrokerId, Offset, mark};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 
 use super::Leader;
 use super::progress::{Feed, Progress};
@@ -61,7 +61,7 @@ impl Leader {
         let aging_before = cx.log(id).aging_before();
         let mut is_any_untold = false;
         for follower in &mut self.followers {
-            let is_binding = follower.standing != Standing::Trusted;
+            let is_binding = follower.replica_state != ReplicaState::Trusted;
             is_any_untold |= !tell(cx, follower, Compaction { before, is_binding, aging_before });
         }
         is_any_untold || is_too_early && aging_before < before

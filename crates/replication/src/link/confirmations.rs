@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use shoal_base::Offset;
-use shoal_storage::Ticket;
+use shoal_storage::Lsn;
 
 use super::BadFrame;
 use crate::message::{Message, Session};
@@ -30,21 +30,21 @@ pub enum Pairing {
 /// How many of a link's points our own disk has.
 #[derive(Default)]
 struct OnDisk {
-    unsynced: VecDeque<(Ticket, u64)>,
+    unsynced: VecDeque<(Lsn, u64)>,
     synced: u64,
 }
 
 impl OnDisk {
-    fn note_written(&mut self, ticket: Ticket, count: u64) {
+    fn note_written(&mut self, lsn: Lsn, count: u64) {
         if count > self.unsynced.back().map_or(self.synced, |&(_, last)| last) {
-            self.unsynced.push_back((ticket, count));
+            self.unsynced.push_back((lsn, count));
         }
     }
 
     /// Returns whether there are more now.
-    fn note_synced(&mut self, synced: Ticket) -> bool {
+    fn note_synced(&mut self, synced: Lsn) -> bool {
         let before = self.synced;
-        while let Some((_, count)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+        while let Some((_, count)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             self.synced = count;
         }
         self.synced > before
@@ -75,7 +75,7 @@ impl Awaited {
     }
 
     /// What to tell the follower of our own disk.
-    pub fn news(&mut self, written: Ticket, synced: Ticket) -> Option<Message> {
+    pub fn news(&mut self, written: Lsn, synced: Lsn) -> Option<Message> {
         self.ours.note_written(written, if self.has_waivers { self.count() } else { 0 });
         self.ours.note_synced(synced).then_some(Message::Synced(self.ours.synced))
     }
@@ -127,12 +127,12 @@ impl Owed {
         self.count - 1
     }
 
-    pub fn note_written(&mut self, ticket: Ticket) {
-        self.ours.note_written(ticket, self.count);
+    pub fn note_written(&mut self, lsn: Lsn) {
+        self.ours.note_written(lsn, self.count);
     }
 
     /// Offers `settle` the synced points in order, with their numbers and whether the leader has them, until it keeps one waiting.
-    pub fn settle(&mut self, synced: Ticket, mut settle: impl FnMut(u64, Point, bool) -> bool) {
+    pub fn settle(&mut self, synced: Lsn, mut settle: impl FnMut(u64, Point, bool) -> bool) {
         self.ours.note_synced(synced);
         let (ours, theirs) = (self.ours.synced, self.theirs);
         while self

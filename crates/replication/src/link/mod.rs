@@ -22,7 +22,7 @@ pub(crate) use peer::Peer;
 
 use crate::Output;
 use crate::message::Message;
-use crate::patience::Stopwatch;
+use crate::timeouts::Stopwatch;
 
 /// The driver's name for a connection. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

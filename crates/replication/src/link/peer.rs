@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{
     Batch, BrokerId, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, mark, threshold,
 };
-use shoal_storage::Ticket;
+use shoal_storage::Lsn;
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
@@ -15,8 +15,8 @@ use super::confirmations::{Awaited, Owed, Pairing, Point};
 use super::{FrameWriter, LinkId};
 use crate::Output;
 use crate::message::{FromFollower, FromLeader, Message, Session};
-use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 use crate::peer_health::Harm;
+use crate::timeouts::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
 pub(super) const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
@@ -147,7 +147,7 @@ impl Peer {
         self.link.iter_mut().for_each(|link| link.awaited.add(Point { session, end }));
     }
 
-    pub(super) fn tell_own_sync(&mut self, now: Moment, written: Ticket, synced: Ticket) {
+    pub(super) fn tell_own_sync(&mut self, now: Moment, written: Lsn, synced: Lsn) {
         if let Some(news) = self.link.as_mut().and_then(|link| link.awaited.news(written, synced)) {
             self.send_timed(now, &news, None);
         }
@@ -173,7 +173,7 @@ impl Peer {
     }
 
     /// `pair` is told whether the peer has synced the point too.
-    pub fn confirm(&mut self, synced: Ticket, mut pair: impl FnMut(Point, bool) -> Pairing) {
+    pub fn confirm(&mut self, synced: Lsn, mut pair: impl FnMut(Point, bool) -> Pairing) {
         let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
         owed.settle(synced, |number, point, is_on_both| {
             let pairing = pair(point, is_on_both);

@@ -15,7 +15,7 @@ use shoal_node::ControlInput;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::events::Source;
-use crate::peer::{Opened, Postmarks};
+use crate::peer::{Opened, ReplayWindow};
 
 const MAX_DATAGRAM_BYTES: usize = 2048;
 /// From each socket. A flood must not keep the loop from its other sockets, nor make the answer to a ping late.
@@ -27,13 +27,13 @@ pub struct Datagrams {
     /// For anybody, and for acquaintances.
     sockets: [UdpSocket; 2],
     readable: [bool; 2],
-    postmarks: Postmarks,
+    replay_window: ReplayWindow,
     /// The watermark that the kernel has been told.
     sorted_by: Option<(u32, u64)>,
 }
 
 impl Datagrams {
-    pub fn new(registry: &Registry, first: UdpSocket, postmarks: Postmarks) -> io::Result<Self> {
+    pub fn new(registry: &Registry, first: UdpSocket, replay_window: ReplayWindow) -> io::Result<Self> {
         // The first was bound without this option, so no other broker has the port, and none can take it.
         SockRef::from(&first).set_reuse_port(true)?;
         let address = first.local_addr()?;
@@ -46,7 +46,7 @@ impl Datagrams {
             _ = SockRef::from(&*socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
             registry.register(socket, Source::Datagrams.token(0), Interest::READABLE)?;
         }
-        Ok(Self { sockets, readable: [false; 2], postmarks, sorted_by: None })
+        Ok(Self { sockets, readable: [false; 2], replay_window, sorted_by: None })
     }
 
     pub fn note(&mut self) {
@@ -54,7 +54,7 @@ impl Datagrams {
     }
 
     pub fn read(&mut self, now: Moment, inputs: &mut Vec<ControlInput>) {
-        let watermark = self.postmarks.watermark();
+        let watermark = self.replay_window.watermark();
         if self.sorted_by.replace(watermark) != Some(watermark)
             && let Err(error) = sort_by(&self.sockets[0], watermark)
         {
@@ -67,7 +67,7 @@ impl Datagrams {
                     break;
                 }
                 match self.sockets[which].recv_from(&mut datagram) {
-                    Ok((length, from)) => match self.postmarks.open(now, from, &datagram[..length]) {
+                    Ok((length, from)) => match self.replay_window.open(now, from, &datagram[..length]) {
                         Opened::Payload(payload) => inputs.push(ControlInput::Datagram(payload)),
                         Opened::Send(to, answer) => self.post(to, &answer),
                         Opened::Nothing => {}
@@ -79,7 +79,7 @@ impl Datagrams {
     }
 
     pub fn send(&mut self, now: Moment, to: SocketAddr, payload: Bytes) {
-        let letter = self.postmarks.close(now, to, payload);
+        let letter = self.replay_window.close(now, to, payload);
         self.post(to, &letter);
     }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Incarnation, Moment, earliest};
 use shoal_node::ControlInput;
 
-use super::doorway::Trouble;
+use super::peer_acceptor::Trouble;
 use super::probes::Probes;
 use crate::net::Scratch;
 use crate::peer::{Arrival, Channel, Channels};

@@ -2,10 +2,10 @@
 //! data thread, so a broker that is swamped or whose disk hangs can still say so.
 
 mod datagrams;
-mod doorway;
 mod knocks;
 mod messenger;
 mod operators;
+mod peer_acceptor;
 mod peers;
 mod probes;
 mod reception;

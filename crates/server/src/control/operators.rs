@@ -12,7 +12,7 @@ use shoal_metadata::Endpoint;
 use shoal_node::ControlInput;
 use shoal_node::quorum::{Instruction, Report};
 
-use super::doorway::{Doorway, Outcome, Trouble};
+use super::peer_acceptor::{Outcome, PeerAcceptor, Trouble};
 use crate::certificates::Certificates;
 use crate::events::{Reactor, Source};
 use crate::net::Scratch;
@@ -104,19 +104,22 @@ impl Console {
 
     fn exchange(&self, address: SocketAddr, question: Bytes) -> Result<Option<Bytes>, Trouble> {
         let (mut reactor, me) = (Reactor::<()>::new()?, Incarnation(clock::random()));
-        let mut doorway = Doorway::new(self.secret.clone(), self.certificates.clone(), me, false);
+        let mut peer_acceptor = PeerAcceptor::new(self.secret.clone(), self.certificates.clone(), me, false);
         let (mut channels, mut scratch) = (Channels::new(MAX_FRAME_BYTES), Scratch::default());
         let give_up = clock::moment() + ANSWER_WITHIN;
-        doorway.dial(clock::moment(), reactor.registry(), address, Lane::Operator);
+        peer_acceptor.dial(clock::moment(), reactor.registry(), address, Lane::Operator);
         while clock::moment() < give_up {
-            reactor.wait(earliest([Some(give_up), doorway.deadline(), channels.deadline()]), &mut Vec::new());
+            reactor.wait(
+                earliest([Some(give_up), peer_acceptor.deadline(), channels.deadline()]),
+                &mut Vec::new(),
+            );
             for (source, id, event) in reactor.events() {
                 match source {
-                    Source::Handshake => doorway.note(reactor.registry(), id, event),
+                    Source::Handshake => peer_acceptor.note(reactor.registry(), id, event),
                     _ => channels.note(id, event),
                 }
             }
-            for outcome in doorway.take_outcomes(clock::moment(), reactor.registry()) {
+            for outcome in peer_acceptor.take_outcomes(clock::moment(), reactor.registry()) {
                 let (Outcome::Dialled { result, .. } | Outcome::Accepted { result, .. }) = outcome;
                 let id = channels.add(reactor.registry(), result?.channel)?;
                 channels.send(id, &question.clone().into());

@@ -12,17 +12,17 @@ use shoal_base::{Moment, Sender, earliest};
 use shoal_node::{ControlInput, DataInput, Knock};
 
 use super::datagrams::Datagrams;
-use super::doorway::{Doorway, Outcome, Proven, Trouble};
 use super::knocks::Knocks;
 use super::messenger::Messenger;
 use super::operators::Operators;
+use super::peer_acceptor::{Outcome, PeerAcceptor, Proven, Trouble};
 use super::reception::{Openness, Reception};
 use crate::certificates::Certificates;
-use crate::complaint::Complaint;
 use crate::events::{Mailbox, Source};
+use crate::log_throttle::LogThrottle;
 use crate::mail::DataMail;
 use crate::net::{Listener, Port, Scratch};
-use crate::peer::{Failure, Lane, Postmarks, Secret};
+use crate::peer::{Failure, Lane, ReplayWindow, Secret};
 
 /// Both sides of the peer port.
 pub struct PeerPort {
@@ -42,16 +42,16 @@ pub struct Peers {
     pub operators: Operators,
     registry: Registry,
     listener: Listener,
-    doorway: Doorway,
+    peer_acceptor: PeerAcceptor,
     messenger: Messenger,
     datagrams: Datagrams,
     knocks: Knocks,
     data: Mailbox<DataMail>,
     scratch: Scratch,
     inputs: Vec<ControlInput>,
-    rejected_us: Complaint,
-    rejected_them: Complaint,
-    unencrypted: Complaint,
+    rejected_us: LogThrottle,
+    rejected_them: LogThrottle,
+    unencrypted: LogThrottle,
 }
 
 impl Peers {
@@ -65,7 +65,7 @@ impl Peers {
         data: Mailbox<DataMail>,
     ) -> io::Result<Self> {
         Ok(Self {
-            doorway: Doorway::new(
+            peer_acceptor: PeerAcceptor::new(
                 secret.clone(),
                 certificates,
                 me.incarnation,
@@ -75,15 +75,15 @@ impl Peers {
             operators: Operators::new(),
             registry: registry.try_clone()?,
             listener: port.tcp.listen(registry)?,
-            datagrams: Datagrams::new(registry, port.udp, Postmarks::new(&secret, me.address))?,
+            datagrams: Datagrams::new(registry, port.udp, ReplayWindow::new(&secret, me.address))?,
             messenger: Messenger::new(),
             knocks: Knocks::default(),
             data,
             scratch: Scratch::default(),
             inputs: Vec::new(),
-            rejected_us: Complaint::default(),
-            rejected_them: Complaint::default(),
-            unencrypted: Complaint::default(),
+            rejected_us: LogThrottle::default(),
+            rejected_them: LogThrottle::default(),
+            unencrypted: LogThrottle::default(),
         })
     }
 
@@ -92,7 +92,7 @@ impl Peers {
             Source::Listener => self.listener.note(),
             Source::Datagrams => self.datagrams.note(),
             Source::Knock => self.knocks.note(id, &mut self.inputs),
-            Source::Handshake => self.doorway.note(&self.registry, id, event),
+            Source::Handshake => self.peer_acceptor.note(&self.registry, id, event),
             Source::Channel => self.messenger.note(id, event),
             Source::Operator => self.operators.note(id, event),
             Source::Mail | Source::Signals | Source::Client => {}
@@ -109,9 +109,9 @@ impl Peers {
         inputs.extend(unheard.map(|address| ControlInput::Knocked(address, Knock::Accepted)));
         self.knocks.expire(now);
         for (stream, from) in self.listener.accept(now) {
-            self.doorway.admit(now, &self.registry, stream, from);
+            self.peer_acceptor.admit(now, &self.registry, stream, from);
         }
-        for outcome in self.doorway.take_outcomes(now, &self.registry) {
+        for outcome in self.peer_acceptor.take_outcomes(now, &self.registry) {
             match outcome {
                 Outcome::Dialled { to, lane, result } => self.handle_dialled(now, to, lane, result, inputs),
                 Outcome::Accepted { from, result } => self.handle_accepted(from, result),
@@ -133,17 +133,17 @@ impl Peers {
     }
 
     pub fn dial_link(&mut self, now: Moment, to: SocketAddr) {
-        self.doorway.dial(now, &self.registry, to, Lane::Data);
+        self.peer_acceptor.dial(now, &self.registry, to, Lane::Data);
     }
 
     pub fn dial_bulk(&mut self, now: Moment, to: SocketAddr) {
-        self.doorway.dial(now, &self.registry, to, Lane::Bulk);
+        self.peer_acceptor.dial(now, &self.registry, to, Lane::Bulk);
     }
 
     pub fn flush(&mut self, now: Moment) {
         self.messenger.flush(now);
         while let Some(to) = self.messenger.next_to_dial(now) {
-            self.doorway.dial(now, &self.registry, to, Lane::Control);
+            self.peer_acceptor.dial(now, &self.registry, to, Lane::Control);
         }
     }
 
@@ -155,7 +155,7 @@ impl Peers {
         earliest([
             (!self.inputs.is_empty()).then_some(Moment::START),
             self.listener.deadline(),
-            self.doorway.deadline(),
+            self.peer_acceptor.deadline(),
             self.messenger.deadline(),
             self.operators.deadline(),
             self.datagrams.deadline(),
@@ -175,7 +175,9 @@ impl Peers {
             Ok(proven) if proven.is_myself => self.reception.handle_own_address(to),
             Ok(proven) => {
                 self.reception.handle_peer(proven.checks_clients);
-                if self.doorway.would_encrypt() && !proven.channel.is_encrypted() && self.unencrypted.is_due()
+                if self.peer_acceptor.would_encrypt()
+                    && !proven.channel.is_encrypted()
+                    && self.unencrypted.is_due()
                 {
                     tracing::warn!("traffic with peer {to} is NOT encrypted; give it a --tls-cert too");
                 }

@@ -18,9 +18,9 @@ use super::client::Client;
 use super::connection::{ALLOWANCE, Connection};
 use super::parse_pool::ParsePool;
 use crate::clock::{self, Stopwatch};
-use crate::complaint::Complaint;
 use crate::events::Source;
 use crate::listeners::Terms;
+use crate::log_throttle::LogThrottle;
 use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
 
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ pub struct Clients {
     unflushed: VecDeque<ConnectionId>,
     parting: Parting,
     stopwatch: Stopwatch,
-    crowding: Complaint,
+    crowding: LogThrottle,
 }
 
 impl Clients {
@@ -264,7 +264,7 @@ impl Clients {
 struct Parting {
     /// Each is sent its last replies when it returns.
     lent: FxHashMap<ConnectionId, Client>,
-    nonsense: Complaint,
+    nonsense: LogThrottle,
 }
 
 impl Parting {

@@ -18,7 +18,7 @@ const TRANSFER_THREADS: usize = 6;
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
     done: Mailbox<DataMail>,
-    journal: Workers,
+    wal: Workers,
     background: Workers,
     read: Workers,
     transfer: Workers,
@@ -26,11 +26,11 @@ pub struct DiskLanes {
 
 impl DiskLanes {
     pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
-        let (journal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
+        let (wal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
         Self {
             disk,
             done,
-            journal,
+            wal,
             background,
             read: Workers::new("read", READERS),
             transfer: Workers::new("transfer", TRANSFER_THREADS),
@@ -44,7 +44,7 @@ impl DiskLanes {
 
     pub fn run(&self, job: Job) {
         let workers = match job.lane() {
-            Lane::Journal => &self.journal,
+            Lane::Wal => &self.wal,
             Lane::Background => &self.background,
             Lane::Read => &self.read,
             Lane::Transfer => &self.transfer,

@@ -30,13 +30,13 @@ use self::disk::DiskLanes;
 use self::parse_pool::ParsePool;
 use self::socket_threads::{LONG_WRITE_BYTES, SocketThreads};
 use crate::certificates::Certificates;
-use crate::complaint::Complaint;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::listeners::Terms;
-use crate::lobby::Lobby;
+use crate::log_throttle::LogThrottle;
 use crate::mail::{ControlMail, DataMail};
 use crate::net::{Lend, Lendable, Listener, Loan, Port, Scratch};
 use crate::peer::{Arrival, Channels};
+use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, clock};
 
@@ -52,12 +52,12 @@ pub struct DataLoop {
     listeners: Vec<(Listener, Terms)>,
     /// It is opened by whoever adds the floating address, which comes before the broker registers.
     floating_port: Option<(Port, Terms)>,
-    /// A port with TLS goes to a lobby instead.
+    /// A port with TLS goes to a TLS acceptor instead.
     certificates: Option<Certificates>,
     /// It checks nobody, and so must not begin to serve a cluster that has users or ACLs.
     needs_open_cluster: bool,
     clients: Clients,
-    busyness: Complaint,
+    busyness: LogThrottle,
     stopwatch: clock::Stopwatch,
     links: Channels,
     bulk: BulkConnections,
@@ -91,7 +91,7 @@ impl DataLoop {
             certificates,
             needs_open_cluster: false,
             clients: Clients::new(limits),
-            busyness: Complaint::default(),
+            busyness: LogThrottle::default(),
             stopwatch: clock::Stopwatch::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
@@ -297,7 +297,7 @@ impl DataLoop {
                     .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
             }
             DataOutput::Control(mut word) => {
-                if let FromData::Checkup(_, load) = &mut word {
+                if let FromData::HealthCheck(_, load) = &mut word {
                     self.complete_report(load);
                 }
                 self.control.send(ControlMail::Input(ControlInput::Data(word)));
@@ -319,10 +319,11 @@ impl DataLoop {
         let address = port.address;
         let trouble = Error::port(flag, address);
         if let Some(certificates) = self.certificates.clone().filter(|_| terms.tls) {
-            let (lobby, inside) =
-                (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
+            let (tls_acceptor, inside) =
+                (TlsAcceptor::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
             let run = move || {
-                lobby.run(|stream, from, receipt| inside.send(DataMail::Client(stream, from, terms, receipt)))
+                tls_acceptor
+                    .run(|stream, from, permit| inside.send(DataMail::Client(stream, from, terms, permit)))
             };
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {

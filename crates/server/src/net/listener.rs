@@ -10,8 +10,8 @@ use shoal_base::Moment;
 use socket2::{Domain, Socket, Type};
 
 use super::Stream;
-use crate::complaint::Complaint;
 use crate::events::Source;
+use crate::log_throttle::LogThrottle;
 
 /// A crowd of newcomers must not hold up those who are already connected.
 pub const ACCEPTS_A_TURN: usize = 64;
@@ -75,14 +75,14 @@ impl Port {
         self.open()?;
         let mut socket = TcpListener::from_std(self.socket.into());
         registry.register(&mut socket, Source::Listener.token(0), Interest::READABLE)?;
-        Ok(Listener { socket, due: None, failure: Complaint::default() })
+        Ok(Listener { socket, due: None, failure: LogThrottle::default() })
     }
 }
 
 pub struct Listener {
     socket: TcpListener,
     due: Option<Moment>,
-    failure: Complaint,
+    failure: LogThrottle,
 }
 
 impl Listener {

@@ -4,11 +4,11 @@
 
 mod channels;
 mod handshake;
-mod postmarks;
+mod replay_window;
 mod seal;
 mod secret;
 
 pub use channels::{Arrival, Channel, Channels};
 pub use handshake::{Agreement, Encryption, Failure, Handshake, Lane, Step};
-pub use postmarks::{Opened, Postmarks};
+pub use replay_window::{Opened, ReplayWindow};
 pub use secret::Secret;

@@ -69,7 +69,7 @@ pub fn middle_timestamp(data: &Path) -> Result<i64> {
     }
 }
 
-/// Runs jobs until there are none. The journal's go first, which makes the writes to segments large.
+/// Runs jobs until there are none. The WAL's go first, which makes the writes to segments large.
 fn work(store: &mut Store, disk: &FolderDisk, now: Now) {
     let mut jobs = Vec::new();
     loop {

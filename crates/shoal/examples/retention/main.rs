@@ -73,7 +73,7 @@ fn measure(layout: Layout) -> Result<()> {
     let mut cluster = LocalCluster::start(layout)?;
     println!("{:.1} GB kept", folder::size(&data)? as f64 / GB as f64);
 
-    // Just before a checkpoint is due, the journal is at its longest.
+    // Just before a checkpoint is due, the WAL is at its longest.
     let (plan, began) = (load::writers(cluster.layout(), 20), Instant::now());
     let _cut_short = shoal_bench::run(&plan, |_| {
         if began.elapsed() > Duration::from_secs(14) {
@@ -146,7 +146,7 @@ fn rebuild(layout: Layout, bytes: u64) -> Result<()> {
     [1, 2].into_iter().try_for_each(|broker| folder::drop_from_cache(&layout.data_dir(broker)))?;
     let began = Instant::now();
     let mut cluster = LocalCluster::start(layout.clone())?;
-    // The last few megabytes are in the journal, and the in-sync sets speak for those.
+    // The last few megabytes are in the WAL, and the in-sync sets speak for those.
     while folder::size(&layout.data_dir(0))? < bytes / 10 * 9 {
         ensure!(began.elapsed() < PATIENCE, "the empty broker does not fill");
         thread::sleep(Duration::from_millis(100));

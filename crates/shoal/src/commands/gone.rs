@@ -9,7 +9,7 @@ use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
 use shoal_client::Client;
 use shoal_metadata::{Absence, words};
-use shoal_status::{BrokerState, Question, Status};
+use shoal_status::{Question, ShownState, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -173,7 +173,7 @@ async fn once_down(client: &Client, brokers: &[BrokerId], give_up: Instant) -> R
             let Some(broker) = status.brokers.iter().find(|it| it.id == id) else {
                 bail!("the cluster has no broker {id}; see `shoal status`");
             };
-            if matches!(broker.state, BrokerState::Dead | BrokerState::Stopped | BrokerState::Demoted) {
+            if matches!(broker.state, ShownState::Dead | ShownState::Stopped | ShownState::Demoted) {
                 requests.push(Question::Gone { broker: id, since_unix_ms: Some(broker.since_unix_ms) });
                 continue;
             }

@@ -19,7 +19,7 @@ fn truncate(path: &Path, at: u64) {
     File::options().write(true).open(path).unwrap().set_len(at).unwrap();
 }
 
-/// Returns the folder, in which no journal holds the early records a second time any more.
+/// Returns the folder, in which no WAL holds the early records a second time any more.
 fn await_checkpoint(cluster: &Cluster) -> PathBuf {
     let logs = cluster.disk(VICTIM).data().join("logs");
     wait_for("there is a checkpoint", || {

@@ -51,8 +51,8 @@ fn a_broker_that_has_no_room_to_keep_what_lies_behind_damage_waits_for_some() {
         (0..3).for_each(|_| _ = wait_for("a write", || probe.write_value(cluster, &[7; 200_000]).ok()));
         cluster.kill(&[victim]);
         let logs = cluster.disk(victim).data().join("logs");
-        let journal = File::options().write(true).open(logs.join("journal-0")).unwrap();
-        journal.write_all_at(&[0xFF; 8], 16).and_then(|()| journal.sync_all()).unwrap();
+        let wal = File::options().write(true).open(logs.join("journal-0")).unwrap();
+        wal.write_all_at(&[0xFF; 8], 16).and_then(|()| wal.sync_all()).unwrap();
         _ = fs::remove_file(logs.join("reserve"));
         cluster.disk(victim).freeze();
         cluster.disk(victim).thaw();
@@ -71,7 +71,7 @@ fn every_disk_fills_and_writes_resume_when_there_is_room() {
         let mut probe = Probe::of_new_topic(cluster, "probe", &[0, 1, 2]);
         (0..3).for_each(|broker| cluster.disk(broker).fill());
         wait_for("writes are refused", || probe.write(cluster).err());
-        // Writes stop with the second, so the third may never use up the room that its journal had taken.
+        // Writes stop with the second, so the third may never use up the room that its WAL had taken.
         let complains = |&broker: &i32| cluster.log_of(broker).contains("the disk ");
         wait_for("two brokers say why", || ((0..3).filter(complains).count() >= 2).then_some(()));
         // Whichever broker leads by now must name the cause.

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use shoal_status::{BrokerState, Health};
+use shoal_status::{Health, ShownState};
 
 use crate::limits::EVENTUALLY;
 use crate::rig::{Cluster, Probe, wait_for, without_load};
@@ -118,14 +118,14 @@ fn fill_every_disk(cluster: &Cluster) {
     ALL.iter().for_each(|&broker| cluster.disk(broker).fill());
 }
 
-/// A start removes the segments that were written since the last checkpoint, whose batches the journal still has.
+/// A start removes the segments that were written since the last checkpoint, whose batches the WAL still has.
 /// That can free more than the margin, so the disks are filled again at every look.
 fn assert_everything_says_full(cluster: &Cluster) {
     for &broker in ALL {
         let status = wait_for("it has registered, and knows that all are full", || {
             fill_every_disk(cluster);
             let status = cluster.status_at(broker)?;
-            let all_full = status.brokers.iter().all(|it| it.state == BrokerState::Full);
+            let all_full = status.brokers.iter().all(|it| it.state == ShownState::Full);
             (status.registered && all_full && status.partitions.offline == 0).then_some(status)
         });
         assert_eq!(status.health, Health::Failing, "{}", status.headline);

@@ -119,14 +119,14 @@ fn writes_that_wait_in_line_are_not_lost_with_the_power() {
         // A producer counts as light once it has been so for a while.
         sleep(Duration::from_secs(2));
         // Disks that are merely slow hold nobody back. These can take half of what the greedy send.
-        everyone.iter().for_each(|&id| cluster.limit_journal(id, Some(3_000_000)));
+        everyone.iter().for_each(|&id| cluster.limit_wal(id, Some(3_000_000)));
         let greedy = Load::of(cluster, greedy, Duration::from_secs(25), REQUEST_TIMEOUT);
         cluster.await_count(&everyone, "shoal_held_producers_total");
         cluster.await_count(&everyone, "shoal_light_requests_total");
         cluster.await_count(&everyone, "shoal_waiting_producers");
 
         cluster.cut_power(&everyone);
-        everyone.iter().for_each(|&id| cluster.limit_journal(id, None));
+        everyone.iter().for_each(|&id| cluster.limit_wal(id, None));
         cluster.start(&everyone);
         cluster.await_whole();
         greedy.finish();

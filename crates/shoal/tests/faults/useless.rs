@@ -73,7 +73,7 @@ fn assert_stays_demoted(cluster: &Cluster, victim: Broker, causes: &[&str]) {
     wait_for("it is ready again", || cluster.http(victim, "/readyz").filter(|(code, _)| *code == 200));
 }
 
-fn with_journal_delayed_by(delay: Duration) {
+fn with_wal_delayed_by(delay: Duration) {
     under_load(Setup::of(3), |cluster| {
         let victim = cluster.not_the_controller();
         let probe = partition_led_by(cluster, victim);
@@ -84,13 +84,13 @@ fn with_journal_delayed_by(delay: Duration) {
 }
 
 #[test]
-fn a_broker_whose_journal_crawls_is_demoted() {
-    with_journal_delayed_by(CRAWL);
+fn a_broker_whose_wal_crawls_is_demoted() {
+    with_wal_delayed_by(CRAWL);
 }
 
 #[test]
-fn a_broker_whose_journal_hangs_is_demoted() {
-    with_journal_delayed_by(HANG);
+fn a_broker_whose_wal_hangs_is_demoted() {
+    with_wal_delayed_by(HANG);
 }
 
 fn with_segment_writes_delayed_by(delay: Duration) {

@@ -228,7 +228,7 @@ impl Scratch {
         if !self.unwritten.is_empty() {
             let file = disk.open(&self.name).map_err(Trouble::Passing)?;
             file.write_at(self.written, &self.unwritten).map_err(Trouble::of_write)?;
-            // Whatever piles up at the device, the journal waits behind.
+            // Whatever piles up at the device, the WAL waits behind.
             file.write_back().map_err(Trouble::Fatal)?;
             self.written += self.unwritten.len() as u64;
             self.unwritten.clear();

@@ -114,7 +114,7 @@ impl Log {
     }
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
-    /// far without waiting for it to be worth the copying. Only an entry of the journal raises it, and never past the end.
+    /// far without waiting for it to be worth the copying. Only an entry of the WAL raises it, and never past the end.
     pub fn promised(&self) -> Offset {
         self.state.cleaning.clean_before
     }
@@ -327,10 +327,10 @@ impl Log {
         Compacted { cleaned: self.state.cleaning.cleaned, purged: self.purged() }
     }
 
-    /// Puts a mended copy in a segment's place. There is none if compaction has left nothing of it.
+    /// Puts a repaired copy in a segment's place. There is none if compaction has left nothing of it.
     pub(crate) fn replace_segment(&mut self, old: FileId, new: Option<Segment>, compacted: Compacted) {
         let State { segments, cleaning, .. } = &mut self.state;
-        let at = segments.iter().position(|it| it.file == old).expect("a mend ends with its segment");
+        let at = segments.iter().position(|it| it.file == old).expect("a repair ends with its segment");
         // The patches say nothing of later tombstones.
         let purged = compacted.purged.min(segments[at].end);
         segments.splice(at..=at, new);
@@ -394,7 +394,7 @@ impl Log {
     pub(crate) fn still_suits(&self, plan: &Plan) -> bool {
         let extent = |segment: &Segment| (segment.file, segment.end);
         let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
-        // A mend changes how far the log is clean, so no pass runs beside one.
+        // A repair changes how far the log is clean, so no pass runs beside one.
         let is_compacted = self.retention.is_some_and(|retention| retention.compact);
         !self.is_damaged()
             && !self.is_outdated()

@@ -73,7 +73,7 @@ impl From<Stored> for Beginning {
 pub(super) struct Epochs(Vec<Beginning>);
 
 impl Epochs {
-    /// Only a journal of format 8 or earlier has batches whose reign is not expected.
+    /// Only a WAL of format 8 or earlier has batches whose reign is not expected.
     pub fn note(&mut self, Range { start, end }: Range<Offset>, epoch: LeaderEpoch, batch: Range<Offset>) {
         let first_batch = batch.start.max(end);
         let covering = self.0.iter().rfind(|it| it.from <= first_batch);

@@ -38,8 +38,8 @@ pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
-use crate::journal::SharedFile;
 use crate::segment::{FileId, Piece, Segment, Shared};
+use crate::wal::SharedFile;
 
 #[derive(Default)]
 pub struct Log {
@@ -48,7 +48,7 @@ pub struct Log {
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
     pub retention: Option<Retention>,
     /// The high watermark that recovery would find.
-    pub(crate) journaled_commit: Offset,
+    pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
     pub(crate) flushed_before_checkpoint: u64,
     /// All records from here to the end have been set aside.
@@ -299,13 +299,13 @@ impl Log {
         match change {
             Change::Append { batch, arrived, committed } => {
                 self.commit(*committed);
-                (self.journaled_commit, self.set_aside_from) = (*committed, None);
+                (self.logged_commit, self.set_aside_from) = (*committed, None);
                 self.append(&batch.0, *arrived);
                 Vec::new()
             }
             Change::Commit(committed) => {
                 self.commit(*committed);
-                self.journaled_commit = *committed;
+                self.logged_commit = *committed;
                 Vec::new()
             }
             Change::Match(epoch) => {
@@ -450,7 +450,7 @@ impl Log {
         state.producers.recount();
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
-        Self { journaled_commit: state.committed, state, tail, ..Self::default() }
+        Self { logged_commit: state.committed, state, tail, ..Self::default() }
     }
 }
 

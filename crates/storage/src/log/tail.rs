@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shoal_base::{Batch, BatchHeader, Offset, Threshold, prefetch, threshold};
 
 use super::Fingerprint;
-use crate::journal::Spot;
+use crate::wal::Spot;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;

@@ -6,7 +6,7 @@ use shoal_base::{BatchHeader, Offset};
 use shoal_disk::{BLOCK, Disk};
 
 use super::{Scan, Segment};
-use crate::journal::SharedFile;
+use crate::wal::SharedFile;
 
 /// Only whole blocks go, which hold nothing but these batches. It does what it can: a file that is gone or
 /// damaged, or a file system without holes, only leaves the room to be freed with the whole file.

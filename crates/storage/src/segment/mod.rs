@@ -21,9 +21,9 @@ pub(crate) use self::holes::make_holes;
 pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
-use crate::journal::{SharedFile, Spot};
 use crate::log::Packed;
 use crate::trouble::Trouble;
+use crate::wal::{SharedFile, Spot};
 
 const SEAL: usize = 4;
 /// A header and a spot. They have a checksum of their own, so that a scan can pass them unfollowed.
@@ -260,7 +260,7 @@ impl Piece {
         }
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
         file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
-        // One piece at a time: whatever waits at the device, the journal waits behind.
+        // One piece at a time: whatever waits at the device, the WAL waits behind.
         if writes_back && bytes.len() >= WORTH_WRITING_BACK.get() {
             file.write_back().map_err(Trouble::Fatal)?;
         }

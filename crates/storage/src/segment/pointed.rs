@@ -9,7 +9,7 @@ use shoal_base::mark;
 use shoal_disk::{Disk, File};
 
 use super::READ_AHEAD;
-use crate::journal::{SharedFile, Spot};
+use crate::wal::{SharedFile, Spot};
 
 /// A batch joins the read before it if the gap between them is at most this share of its size.
 const GAP_SHARE: usize = 8;

@@ -12,7 +12,7 @@ use shoal_disk::{BLOCK, Disk, File};
 use super::index::{self, Point};
 use super::pointed::Pointed;
 use super::{POINTED, POINTER, SEAL, Segment, seal};
-use crate::journal::{SharedFile, Spot};
+use crate::wal::{SharedFile, Spot};
 
 pub(crate) const READ_AHEAD: Threshold<usize> =
     threshold!("storage: bytes that a scan reads ahead", 256 << 10, 128);
@@ -20,7 +20,7 @@ pub(crate) const READ_AHEAD: Threshold<usize> =
 const LEAST_READ: usize = 4 << 10;
 /// Before the first batch that is wanted.
 const SEEKING_READ: usize = 16 << 10;
-/// Of batches in shared files. Whatever waits at the device, the journal waits behind.
+/// Of batches in shared files. Whatever waits at the device, the WAL waits behind.
 const MOST_ANNOUNCED: usize = 1 << 20;
 
 /// After so many bytes without a header, a search goes on at points of the index, which may pass sound batches.

@@ -8,10 +8,10 @@ use shoal_base::{Moment, earliest, mark};
 use super::Store;
 use crate::background::Garbage;
 use crate::checkpoint::Checkpoint;
-use crate::journal::Ticket;
 use crate::limits::Limits;
 use crate::log::Provenance;
 use crate::segment::Segment;
+use crate::wal::Lsn;
 
 const LONGEST_REST: Duration = Duration::from_millis(50);
 /// A start reads at each of these places before it goes on, and a failing disk may take long over each.
@@ -30,8 +30,8 @@ pub(super) struct Checkpoints {
     /// While one is due, the weight that the tails have been brought down to so far.
     draining_to: Option<u64>,
     /// What the one in progress covers, and the segments that it frees.
-    running: Option<(Ticket, Vec<Segment>)>,
-    /// One that is in no hurry leaves the disk to the journal for two thirds of the time.
+    running: Option<(Lsn, Vec<Segment>)>,
+    /// One that is in no hurry leaves the disk to the WAL for two thirds of the time.
     rest_until: Option<Moment>,
 }
 
@@ -76,13 +76,13 @@ impl Store {
     pub(super) fn review_checkpoint(&mut self, now: Moment, took: Duration) {
         let has_steps = self.background.has_checkpoint_steps();
         let has_more = has_steps || self.checkpoints.draining_to.is_some();
-        if has_more && !self.is_full() && self.journal.length() < self.limits.long_journal / 4 * 3 {
+        if has_more && !self.is_full() && self.wal.length() < self.limits.long_wal / 4 * 3 {
             mark!("storage: a checkpoint rests");
             self.checkpoints.rest_until.get_or_insert(now + (2 * took).min(LONGEST_REST));
         }
         if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
-            self.journal.finish_checkpoint(covered);
-            self.note_saved_mends(&freed);
+            self.wal.finish_checkpoint(covered);
+            self.note_saved_repairs(&freed);
             self.note_checkpoint_for_transfers();
             self.background.remove(freed.iter().map(Garbage::of));
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
@@ -95,26 +95,26 @@ impl Store {
         self.checkpoints.rest_until.or(self.checkpoints.due.filter(|_| self.may_begin_checkpoint()))
     }
 
-    /// A backlog would be written twice, when the disk is already behind. It does end: a journal that has
+    /// A backlog would be written twice, when the disk is already behind. It does end: a WAL that has
     /// grown too long holds the writers back.
     fn may_begin_checkpoint(&self) -> bool {
-        self.journal.has_begun()
-            && self.journal.may_be_overtaken()
+        self.wal.has_begun()
+            && self.wal.may_be_overtaken()
             && self.checkpoints.running.is_none()
-            && !self.journal.has_shared_backlog()
+            && !self.wal.has_shared_backlog()
     }
 
     fn is_checkpoint_due(&mut self, now: Moment) -> bool {
-        let (limits, length) = (&self.limits, self.journal.length());
-        // Saving the producers should not cost far more than the journal that it frees.
-        if length >= limits.short_journal.max(self.producers.used.total() / 4) {
+        let (limits, length) = (&self.limits, self.wal.length());
+        // Saving the producers should not cost far more than the WAL that it frees.
+        if length >= limits.short_wal.max(self.producers.used.total() / 4) {
             self.checkpoints.due.get_or_insert(now + limits.checkpoint_delay);
         }
-        // On a small disk, the journal must leave the room to the segments.
-        let long = (self.room.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
+        // On a small disk, the WAL must leave the room to the segments.
+        let long = (self.room.free_bytes / 4).clamp(limits.short_wal, limits.long_wal);
         length >= long
-            || (length > 0 && self.journal.is_stuck())
-            || self.should_shrink_journal()
+            || (length > 0 && self.wal.is_stuck())
+            || self.should_shrink_wal()
             || self.needs_erasing_checkpoint()
             || !self.checkpoints.awaiting_holes.is_empty()
             || self.checkpoints.due.is_some_and(|at| at <= now)
@@ -123,7 +123,7 @@ impl Store {
     /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
     fn approach_checkpoint(&mut self) {
         let Limits { unflushed, carried, .. } = self.limits;
-        let unsynced = self.journal.unsynced_weight();
+        let unsynced = self.wal.unsynced_weight();
         let synced = self.tails.unflushed.saturating_sub(unsynced);
         let target = self
             .checkpoints
@@ -151,9 +151,9 @@ impl Store {
         checkpoints.begun += 1;
         checkpoints.due = None;
         checkpoints.holes_next = mem::take(&mut checkpoints.awaiting_holes);
-        checkpoints.running = Some((self.journal.written(), mem::take(&mut checkpoints.replaced)));
+        checkpoints.running = Some((self.wal.written(), mem::take(&mut checkpoints.replaced)));
         self.producers.most_saved = self.producers.most_saved.max(self.producers.used.total());
-        let replay_from = self.journal.begin_checkpoint();
+        let replay_from = self.wal.begin_checkpoint();
         self.sharing.open_from = replay_from.shared_file();
         let checkpoint = Checkpoint {
             number: checkpoints.begun,
@@ -176,8 +176,8 @@ impl Store {
         if erases {
             self.wipe_with_checkpoint();
         }
-        if self.should_shrink_journal() {
-            let (name, size) = self.journal.shrink_other_file();
+        if self.should_shrink_wal() {
+            let (name, size) = self.wal.shrink_other_file();
             self.background.shrink_with_checkpoint(name, size);
         } else {
             self.room.has_deleted = false;

@@ -2,7 +2,7 @@
 //!
 //! | Where they linger | What is done |
 //! |---|---|
-//! | The journal's two files | Each of two checkpoints writes zeros over the one that it frees. |
+//! | The WAL's two files | Each of two checkpoints writes zeros over the one that it frees. |
 //! | Behind the end of a checkpoint, from a longer one | Those checkpoints are padded with zeros. |
 //! | Shared files | Then each segment that points into one is copied. The next checkpoint frees them. |
 //! | Segments, before their log's start or behind a truncation | Those are copied too. |
@@ -17,8 +17,8 @@ use std::time::Duration;
 use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
 
 use super::Store;
-use crate::journal::{SharedFile, Ticket};
 use crate::segment::{FileId, Segment};
+use crate::wal::{Lsn, SharedFile};
 
 pub(super) struct Erasures {
     /// Unknown after a restart until the metadata is, and nothing is erased meanwhile.
@@ -31,8 +31,8 @@ pub(super) struct Erasures {
 struct Erasure {
     /// The uptime at the oldest deletion that it covers.
     since_ms: u64,
-    /// When it began: the end of the journal, the first shared file that was unused, and the start of each log that hid records.
-    ticket: Ticket,
+    /// When it began: the end of the WAL, the first shared file that was unused, and the start of each log that hid records.
+    lsn: Lsn,
     shared_before: SharedFile,
     starts: BTreeMap<PartitionId, Offset>,
     /// A copy that fails is left to the next erasure.
@@ -42,7 +42,7 @@ struct Erasure {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// Every checkpoint wipes a file of the journal, until both have been.
+    /// Every checkpoint wipes a file of the WAL, until both have been.
     Wiping {
         wiped: Option<&'static str>,
     },
@@ -128,14 +128,14 @@ impl Store {
         let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
         let erasure = Erasure {
             since_ms,
-            ticket: self.journal.written(),
-            shared_before: self.journal.first_unused_shared_file(),
+            lsn: self.wal.written(),
+            shared_before: self.wal.first_unused_shared_file(),
             starts: cut.map(|(&id, log)| (id, log.start())).collect(),
             tried: BTreeSet::new(),
             stage: Stage::Wiping { wiped: None },
         };
         left_of(self.wait_for(&erasure).min(third)).or_else(|| {
-            self.journal.close_shared_file();
+            self.wal.close_shared_file();
             (self.erasures.running, self.erasures.next_since_ms) = (Some(erasure), None);
             None
         })
@@ -144,7 +144,7 @@ impl Store {
     fn wait_for(&self, erasure: &Erasure) -> Duration {
         // Even a tiny copy costs two files and their syncs.
         let copied = self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval));
-        let bytes = copied.sum::<u64>() + self.journal.used_bytes();
+        let bytes = copied.sum::<u64>() + self.wal.used_bytes();
         Duration::from_secs(bytes / self.limits.erased_a_second).max(self.limits.erasure_delay)
     }
 
@@ -162,7 +162,7 @@ impl Store {
     pub(super) fn needs_erasing_checkpoint(&self) -> bool {
         self.erasures.running.as_ref().is_some_and(|erasure| {
             matches!(erasure.stage, Stage::Wiping { .. })
-                && erasure.ticket <= self.journal.synced()
+                && erasure.lsn <= self.wal.synced()
                 && !self.is_full()
         })
     }
@@ -175,7 +175,7 @@ impl Store {
 
     /// Has the checkpoint that has just begun wipe the file that it frees.
     pub(super) fn wipe_with_checkpoint(&mut self) {
-        let (file, wipes) = self.journal.wipe_other_file();
+        let (file, wipes) = self.wal.wipe_other_file();
         self.background.wipe_with_checkpoint(wipes);
         self.erasures.enter(match self.erasures.stage() {
             Some(Stage::Wiping { wiped: Some(first) }) if first != file => {

@@ -46,8 +46,8 @@ impl Tails {
 impl Store {
     /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
     pub(super) fn flush_if_crowded(&mut self) {
-        // What the journal has yet to write is in memory anyway, and may need no second copy.
-        let unsynced = self.journal.unsynced_weight();
+        // What the WAL has yet to write is in memory anyway, and may need no second copy.
+        let unsynced = self.wal.unsynced_weight();
         if self.tails.unflushed > self.limits.unflushed + unsynced {
             self.flush_down_to(self.limits.unflushed / 8 * 7 + unsynced, false);
         }

@@ -5,10 +5,10 @@ mod deletion;
 mod erasure;
 mod flushing;
 mod lookup;
-mod mending;
 mod producer_budget;
 mod receiving;
 mod recovery;
+mod repairing;
 mod replacing;
 mod room;
 mod scrub;
@@ -33,11 +33,11 @@ use self::checkpointing::Checkpoints;
 use self::erasure::Erasures;
 use self::flushing::Tails;
 pub use self::lookup::{Lookup, Pick, Query, Span};
-use self::mending::Mending;
-pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
 use self::receiving::Receiving;
+use self::repairing::Repairing;
+pub use self::repairing::Unfitting;
 use self::replacing::Replacements;
 use self::room::Room;
 use self::scrub::Scrub;
@@ -53,7 +53,6 @@ use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
 use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
-use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
 use crate::log::{Expiry, History, Label, Log, PastProducers};
 use crate::memo::Memo;
@@ -61,6 +60,7 @@ use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
 use crate::trouble::Trouble;
+use crate::wal::{Lsn, Wal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -68,8 +68,8 @@ pub enum Notice {
     Loaded(PartitionId),
     /// The log had no known damage until now.
     Damaged(PartitionId),
-    /// Some or all of its damage is gone, or it is outdated no longer. After a mend this is said again, once that would outlast a crash.
-    Mended(PartitionId),
+    /// Some or all of its damage is gone, or it is outdated no longer. After a repair this is said again, once that would outlast a crash.
+    Repaired(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
     /// The store deletes and compacts nothing until it is told to, since its retention may be out of date.
@@ -94,13 +94,13 @@ pub struct Health {
     pub overwhelmed: bool,
 }
 
-/// Changes take effect in memory at once and enter the journal in the order of the calls. A crash keeps
+/// Changes take effect in memory at once and enter the WAL in the order of the calls. A crash keeps
 /// a prefix of that order. Changing a log that is not open is a bug, and panics.
 pub struct Store {
     limits: Limits,
     /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
     logs: FxHashMap<PartitionId, Box<Log>>,
-    journal: Journal,
+    wal: Wal,
     memo: Memo,
     background: Background,
     reads: Reads,
@@ -115,7 +115,7 @@ pub struct Store {
     sending: Sending,
     receiving: Receiving,
     unverified: Unverified,
-    mending: Mending,
+    repairing: Repairing,
     replacements: Replacements,
     producers: ProducerBudget,
     set_aside: SetAside,
@@ -152,12 +152,12 @@ impl Store {
 
     /// The folder is marked with this cluster version before any later change is stored.
     pub fn set_version(&mut self, version: Version) {
-        self.journal.set_version(version);
+        self.wal.set_version(version);
     }
 
     /// Marks the folder as one that has gone back, before it counts any further frame.
     pub fn note_short_of(&mut self, frames: u64) {
-        self.journal.note_short_of(frames);
+        self.wal.note_short_of(frames);
     }
 
     pub fn remove(&mut self, id: PartitionId) {
@@ -181,8 +181,8 @@ impl Store {
 
     /// For changes that no other disk will hold. If the next change or any before it is damaged once it has been reported
     /// synced, a start knows of the loss, also after a crash. It costs that change a second sync.
-    pub fn demand_receipt(&mut self) {
-        self.journal.demand_receipt();
+    pub fn demand_commit_record(&mut self) {
+        self.wal.demand_commit_record();
     }
 
     /// Drops the batches that end after `to`, and keeps the stamp. Unless it is the log's start, `to` must
@@ -217,7 +217,7 @@ impl Store {
         self.record(id, Change::Match(epoch));
     }
 
-    /// Changes no log, but goes through the journal, so that [`Health`] shows whether the disk works. It
+    /// Changes no log, but goes through the WAL, so that [`Health`] shows whether the disk works. It
     /// records the uptime, so that records go on ageing across restarts although nothing is written.
     pub fn touch(&mut self, id: PartitionId) {
         if !self.is_full() {
@@ -229,7 +229,7 @@ impl Store {
         self.record(id, Change::Stamp(None));
     }
 
-    /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be mended.
+    /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be repaired.
     pub fn discard_damage(&mut self, id: PartitionId) {
         self.clear_stamp(id);
         let first = self.logs[&id].damage().next();
@@ -243,10 +243,10 @@ impl Store {
         self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
     }
 
-    /// Puts the high watermark into the journal, unless it is there already, and returns it.
+    /// Puts the high watermark into the WAL, unless it is there already, and returns it.
     pub fn save_commit(&mut self, id: PartitionId) -> Offset {
         let committed = self.logs[&id].committed();
-        if committed != self.logs[&id].journaled_commit {
+        if committed != self.logs[&id].logged_commit {
             self.record(id, Change::Commit(committed));
         }
         committed
@@ -260,27 +260,27 @@ impl Store {
     }
 
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
-    pub fn written(&self) -> Ticket {
-        self.journal.written()
+    pub fn written(&self) -> Lsn {
+        self.wal.written()
     }
 
-    pub fn synced(&self) -> Ticket {
-        self.journal.synced()
+    pub fn synced(&self) -> Lsn {
+        self.wal.synced()
     }
 
     /// How many frames the write-ahead log has synced. It goes back only if the disk does.
     pub fn frames(&self) -> u64 {
-        self.journal.frames()
+        self.wal.frames()
     }
 
     /// The same, up to the last frame with records. It is zero until this run has written some.
     pub fn frames_with_records(&self) -> u64 {
-        self.journal.last_frame_with_records()
+        self.wal.last_frame_with_records()
     }
 
     /// When the files of the write-ahead log were made, if the file system says.
     pub fn birth(disk: &dyn Disk) -> Option<u64> {
-        Journal::birth(disk)
+        Wal::birth(disk)
     }
 
     pub fn health(&self, now: Now) -> Health {
@@ -301,14 +301,14 @@ impl Store {
         self.timers.end(now.at, &job);
         let was_full = self.is_full();
         let outcome = match job.work {
-            Work::Journal(write) => {
+            Work::Wal(write) => {
                 self.room.note_free_bytes(write.free_bytes);
                 self.room.reserved_bytes = write.reserve_bytes.unwrap_or(self.room.reserved_bytes);
-                self.journal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
+                self.wal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
             }
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
-            Work::Mend(slice) => self.finish_slice_to_mend(now.at, *slice),
+            Work::Repair(slice) => self.finish_slice_to_repair(now.at, *slice),
             Work::Replace(step) => self.finish_step_to_replace(now.at, *step),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
             Work::Receive(step) => self.finish_step_to_receive(*step),
@@ -344,17 +344,17 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if let Some(write) = self.journal.poll(now.at, &self.room.reserve, &self.memo) {
-            jobs.push(self.begin(now, Work::Journal(write)));
+        if let Some(write) = self.wal.poll(now.at, &self.room.reserve, &self.memo) {
+            jobs.push(self.begin(now, Work::Wal(write)));
         }
-        while let Some(step) = self.receiving.steps.pop_front_if(|_| self.journal.has_begun()) {
+        while let Some(step) = self.receiving.steps.pop_front_if(|_| self.wal.has_begun()) {
             jobs.push(self.begin(now, Work::Receive(Box::new(step))));
         }
         if self.timers.background_needs_probe() {
             jobs.push(self.begin(now, Work::Probe(Probe::default())));
         }
         jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
-        jobs.extend(self.next_slice_to_mend(now.at).map(|slice| self.begin(now, Work::Mend(slice))));
+        jobs.extend(self.next_slice_to_repair(now.at).map(|slice| self.begin(now, Work::Repair(slice))));
         jobs.extend(self.next_step_to_replace(now).map(|step| self.begin(now, Work::Replace(step))));
         jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
@@ -368,23 +368,23 @@ impl Store {
 
     pub fn deadline(&self) -> Option<Moment> {
         let writing = earliest([
-            self.journal.deadline(),
+            self.wal.deadline(),
             self.background.deadline(),
             self.upkeep_deadline(),
             self.sweep.due,
             self.set_aside.retry_at,
         ]);
-        let reading = earliest([self.reads.deadline(), self.mending_deadline()]);
+        let reading = earliest([self.reads.deadline(), self.repairing_deadline()]);
         earliest([reading, self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
     /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
-    fn journal_high_watermarks(&mut self) {
+    fn wal_high_watermarks(&mut self) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
         let is_open = |log: &Log| log.retention.is_some();
-        let is_news = |log: &Log| is_open(log) && log.committed() != log.journaled_commit && may_be_last(log);
+        let is_news = |log: &Log| is_open(log) && log.committed() != log.logged_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
@@ -399,7 +399,7 @@ impl Store {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);
-        self.journal.push(id, &change);
+        self.wal.push(id, &change);
         self.remove_when_synced(useless);
     }
 

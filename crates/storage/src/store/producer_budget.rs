@@ -1,6 +1,6 @@
 //! Keeps the producer state of all logs together within one budget.
 //!
-//! Each replica evicts by itself and journals nothing about it. That is safe because an eviction only ever
+//! Each replica evicts by itself and WALs nothing about it. That is safe because an eviction only ever
 //! turns an answer into a refusal: see [`crate::Log::check_batch`].
 
 use std::cmp::Reverse;

@@ -1,7 +1,7 @@
 //! The receiving side of a [transfer](crate::transfer).
 //!
 //! Ranges go straight to new segment files, which no log has. Only once such a file is whole and synced does the log *adopt*
-//! it, by one entry of the journal. So a crash leaves either a stray file or a whole segment, and each byte is written once.
+//! it, by one entry of the WAL. So a crash leaves either a stray file or a whole segment, and each byte is written once.
 //!
 //! A replay must not meet that entry with earlier batches of the log still in memory: a full disk might have no room for the
 //! segment that they would then need. So those are flushed first, and the entry waits for a checkpoint that knows of it.

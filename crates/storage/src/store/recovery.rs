@@ -5,10 +5,10 @@
 //!
 //! | What is found | What is done |
 //! |---|---|
-//! | Segment files or ends that the checkpoint does not name, nor the journal adopt | Removed: the journal has their batches, or no log had yet |
-//! | A last frame that is not whole and has no receipt, after a crash | Dropped as torn; its bytes are kept |
-//! | Any other damage in the journal, or a short or missing file of it | The store goes back to just before it, as another disk |
-//! | A block of the journal that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
+//! | Segment files or ends that the checkpoint does not name, nor the WAL adopt | Removed: the WAL has their batches, or no log had yet |
+//! | A last frame that is not whole and has no commit record, after a crash | Dropped as torn; its bytes are kept |
+//! | Any other damage in the WAL, or a short or missing file of it | The store goes back to just before it, as another disk |
+//! | A block of the WAL that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
 //! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
 //! | One bad or unreadable copy of the checkpoint | Repaired from the other |
 //! | Two bad copies | The store starts empty, as another disk; it refuses to start if one could not be read |
@@ -27,8 +27,8 @@ use super::Store;
 use super::checkpointing::Checkpoints;
 use super::erasure::Erasures;
 use super::flushing::Tails;
-use super::mending::Mending;
 use super::producer_budget::ProducerBudget;
+use super::repairing::Repairing;
 use super::room::Room;
 use super::scrub::Scrub;
 use super::setting_aside::SetAside;
@@ -42,7 +42,6 @@ use crate::bookmark::Bookmark;
 use crate::change::Change;
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
-use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::lost::{self, LostFile};
@@ -51,6 +50,7 @@ use crate::reads::Reads;
 use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::trouble::Trouble;
+use crate::wal::{Mark, Replay, SharedFile, Wal};
 
 /// How the segments' files differ from what the checkpoint says.
 struct Measured {
@@ -62,7 +62,7 @@ struct Measured {
 }
 
 impl Store {
-    /// Blocks. All that the store then holds is durable. It reads the checkpoint and the journal, and of
+    /// Blocks. All that the store then holds is durable. It reads the checkpoint and the WAL, and of
     /// each segment only its size.
     pub fn recover(disk: &dyn Disk) -> io::Result<Self> {
         Self::recover_with(disk, Limits::default())
@@ -71,7 +71,7 @@ impl Store {
     pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let found = BTreeSet::from_iter(disk.list()?);
         Self::try_to_recover(disk, limits).inspect_err(|_| {
-            // The replay has written these from the journal, and every further try would write them again.
+            // The replay has written these from the WAL, and every further try would write them again.
             let made = disk.list().unwrap_or_default().into_iter().filter(|name| !found.contains(name));
             let segments = made.filter(|name| FileId::number_in(name).is_some());
             segments.for_each(|name| _ = disk.remove(&name));
@@ -98,7 +98,7 @@ impl Store {
         let mut store = Self {
             limits,
             logs: logs.into_iter().map(|(id, saved)| (id, Box::new(Log::restore(saved)))).collect(),
-            journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
+            wal: Wal::new(limits, Mark::FIRST, [0; 2], false, 0),
             memo: Memo::default(),
             background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
             reads: Reads::default(),
@@ -118,7 +118,7 @@ impl Store {
             sending: super::Sending::default(),
             receiving: super::Receiving::default(),
             unverified: Unverified::default(),
-            mending: Mending::default(),
+            repairing: Repairing::default(),
             replacements: super::Replacements::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),
@@ -138,9 +138,9 @@ impl Store {
         }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
-        let has_lost_journal = was_used && Replay::is_missing_from(&disk.list()?);
-        if has_lost_journal {
-            // Opening the journal makes its files anew, and so takes this evidence away.
+        let has_lost_wal = was_used && Replay::is_missing_from(&disk.list()?);
+        if has_lost_wal {
+            // Opening the WAL makes its files anew, and so takes this evidence away.
             Identity::disown_disk(disk)?;
         }
         let mut replay = Replay::open(disk, replay_from)?;
@@ -174,7 +174,7 @@ impl Store {
         strays.retain(|name| !adopted_names.contains(name));
         short.extend(measure(disk, adopted.iter())?.short);
         let mut remains = replay.survey()?;
-        if has_lost_journal {
+        if has_lost_wal {
             remains.shortfall = Some("a file of the journal is missing".to_owned());
         } else if !known && !strays.is_empty() {
             remains.shortfall = Some("no checkpoint is left".to_owned());
@@ -193,7 +193,7 @@ impl Store {
         } else {
             store.remove_when_synced(strays.into_iter().map(Garbage::File));
         }
-        store.journal = replay.finish(remains, limits)?;
+        store.wal = replay.finish(remains, limits)?;
         for file in disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
             let size = disk.open_existing(&file.name()).and_then(|file| file.size());
             store
@@ -223,7 +223,7 @@ impl Store {
 
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
-        self.journal.note_reach(disk)
+        self.wal.note_reach(disk)
     }
 
     /// Finds the segments that no log names. If the state is not `known`, they may be all that is left of it, and so
@@ -245,7 +245,7 @@ impl Store {
         Ok(strays)
     }
 
-    /// Keeps a long journal from filling memory. On a full disk there is no such choice.
+    /// Keeps a long WAL from filling memory. On a full disk there is no such choice.
     fn flush_now(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.background.is_caught_up() {
             self.flush_if_crowded();
@@ -258,7 +258,7 @@ impl Store {
         Ok(())
     }
 
-    /// Reads the batch at this offset, or the segment's end. A short file is no damage if the journal has since
+    /// Reads the batch at this offset, or the segment's end. A short file is no damage if the WAL has since
     /// dropped all that it lacks.
     fn inspect(&mut self, disk: &dyn Disk, file: FileId, from: Offset) -> io::Result<()> {
         let segments = self.logs.get(&file.partition).map_or(&[][..], |log| log.segments());
@@ -302,7 +302,7 @@ fn names_of<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<String>
     segments.flat_map(|segment| [segment.file.log_name(), segment.file.index_name()]).collect()
 }
 
-/// Keeps what was written to segments after the checkpoint, when the journal may no longer have its batches.
+/// Keeps what was written to segments after the checkpoint, when the WAL may no longer have its batches.
 fn keep_unnamed(disk: &dyn Disk, strays: &[String], grown: &[Segment]) -> io::Result<()> {
     for name in strays {
         if name.ends_with(".index") || name.ends_with(".keys") {

@@ -13,7 +13,7 @@ use super::{Notice, Store};
 use crate::background::Garbage;
 use crate::change::Change;
 use crate::log::{Compacted, Generation, Log, Provenance};
-use crate::mend::Patch;
+use crate::repair::Patch;
 use crate::replace::{Draft, Step, Stop};
 use crate::segment::Segment;
 use crate::set_aside::{Certainty, SetAsideFile};
@@ -66,10 +66,10 @@ impl Replacement {
 
 impl Store {
     /// For a log that leads. Its holes, if it has any, are the partition's from now on. If a crash could still change those,
-    /// the log is only outdated for now, and a [`Notice::Mended`] follows.
+    /// the log is only outdated for now, and a [`Notice::Repaired`] follows.
     pub fn begin_generation(&mut self, id: PartitionId, generation: Generation) {
         self.stop_replacing(id);
-        let generation = if self.has_unsaved_mend(id) { Generation::Outdated } else { generation };
+        let generation = if self.has_unsaved_repair(id) { Generation::Outdated } else { generation };
         self.set_provenance(id, self.logs[&id].as_it_stands(generation));
     }
 
@@ -94,7 +94,7 @@ impl Store {
     pub(super) fn set_provenance(&mut self, id: PartitionId, provenance: Provenance) {
         let before = self.logs[&id].provenance();
         if provenance.generation != before.generation {
-            self.call_off_mend(id);
+            self.call_off_repair(id);
             self.sweep.touched = true;
         }
         if provenance != before {
@@ -135,12 +135,12 @@ impl Store {
 
     fn finish_replacing(&mut self, id: PartitionId) {
         let Some((replacement, log)) = self.replacements.logs.get(&id).zip(self.log(id)) else { return };
-        if replacement.rest.end <= replacement.rest.start.max(log.start()) && !self.has_unsaved_mend(id) {
+        if replacement.rest.end <= replacement.rest.start.max(log.start()) && !self.has_unsaved_repair(id) {
             let mut provenance = log.provenance();
             provenance.generation = replacement.leader.generation;
             self.stop_replacing(id);
             self.set_provenance(id, provenance);
-            self.notices.push_back(Notice::Mended(id));
+            self.notices.push_back(Notice::Repaired(id));
         }
     }
 
@@ -148,7 +148,7 @@ impl Store {
     /// a patch now.
     pub fn go_on_replacing(&mut self, now: Moment, id: PartitionId) -> Option<Range<Offset>> {
         self.finish_replacing(id);
-        let replacement = self.replacements.logs.get(&id).filter(|_| self.journal.has_begun())?;
+        let replacement = self.replacements.logs.get(&id).filter(|_| self.wal.has_begun())?;
         if replacement.patch.is_some() || replacement.planned_for.is_some() || now < replacement.rests_until {
             return None;
         }
@@ -301,7 +301,7 @@ impl Store {
         self.note_deletion();
         self.remove_after_checkpoint(now, old.into_iter().chain(useless).chain([token]));
         self.hasten_checkpoint(now);
-        self.call_off_mend(id);
+        self.call_off_repair(id);
         self.forget_past(id);
     }
 }

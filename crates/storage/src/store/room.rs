@@ -25,7 +25,7 @@ pub(super) struct Room {
     /// The most that the reserve has been asked to hold.
     asked_bytes: u64,
     pub measure_at: Option<Moment>,
-    /// Whether records were deleted that the journal's files may still hold.
+    /// Whether records were deleted that the WAL's files may still hold.
     pub has_deleted: bool,
 }
 
@@ -48,15 +48,15 @@ impl Store {
     }
 
     /// How many more bytes of batches could be taken in before the disk counts as full, as last measured.
-    /// It allows for all that the batches in memory may yet take: in the journal, in segments and in the reserve.
+    /// It allows for all that the batches in memory may yet take: in the WAL, in segments and in the reserve.
     pub fn usable_bytes(&self) -> u64 {
-        let unwritten = self.journal.unsynced_weight() + self.tails.unflushed + self.tails.flushing_weight;
+        let unwritten = self.wal.unsynced_weight() + self.tails.unflushed + self.tails.flushing_weight;
         let growth = ahead_of(self.room_needed()).saturating_sub(self.room.reserved_bytes);
         self.room.free_bytes.saturating_sub(self.limits.margin + unwritten + growth)
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.journal.is_stuck() || self.background.is_stuck() || !self.has_room_for(0)
+        self.wal.is_stuck() || self.background.is_stuck() || !self.has_room_for(0)
     }
 
     /// Whether so many more bytes could be written without the disk counting as full.
@@ -65,12 +65,12 @@ impl Store {
         self.room.free_bytes >= self.limits.margin + lacking + bytes
     }
 
-    /// Whether a batch of this size could be stored, in the journal and then in a segment, and leave the store the
+    /// Whether a batch of this size could be stored, in the WAL and then in a segment, and leave the store the
     /// room that it needs in order to make more. That may be so on a disk that counts as full, thanks to the margin.
     /// It must be asked for every batch, since one turn can bring more than the margin.
     pub fn can_store(&self, bytes: usize) -> bool {
         let (has, needs) = (self.room.free_bytes + self.room.reserved_bytes, self.room_needed());
-        !self.journal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
+        !self.wal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
     }
 
     /// What the store may yet write if it takes in no more records.
@@ -82,19 +82,19 @@ impl Store {
         let new_producers = self.producers.used.total().saturating_sub(self.producers.most_saved);
         let checkpoints = 2 * self.limits.carried.min(batches) + new_producers;
         let last_resort = if self.has_stored_much() { self.limits.last_resort() } else { 0 };
-        self.journal.unsynced_weight() + batches + blocks + checkpoints + last_resort
+        self.wal.unsynced_weight() + batches + blocks + checkpoints + last_resort
     }
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.
     fn has_stored_much(&self) -> bool {
-        self.upkeep.next_file > 0 || self.journal.has_room_to_spare()
+        self.upkeep.next_file > 0 || self.wal.has_room_to_spare()
     }
 
-    /// The journal's files are kept at their largest size, since overwriting is cheap. But they may be all
+    /// The WAL's files are kept at their largest size, since overwriting is cheap. But they may be all
     /// that holds a deleted log's records, so after a deletion on a full disk each checkpoint cuts the one that
     /// it frees. Giving that room back any sooner would only hand it to whatever has filled the disk.
-    pub(super) fn should_shrink_journal(&self) -> bool {
-        self.room.has_deleted && self.journal.has_room_to_spare() && self.is_full()
+    pub(super) fn should_shrink_wal(&self) -> bool {
+        self.room.has_deleted && self.wal.has_room_to_spare() && self.is_full()
     }
 
     /// Returns the size that the reserve should have, and whether that is worth a round of its own. It grows
@@ -144,8 +144,8 @@ impl Limits {
     }
 
     /// The part of the reserve that no batch may use. On a full disk a checkpoint comes after each short
-    /// journal and frees its file for reuse, so with this much the journal can go on for ever.
+    /// WAL and frees its file for reuse, so with this much the WAL can go on for ever.
     pub(crate) fn last_resort(&self) -> u64 {
-        2 * (self.short_journal + self.journal_growth)
+        2 * (self.short_wal + self.wal_growth)
     }
 }

@@ -1,4 +1,4 @@
-//! Reads every segment now and then, so that damage is found while other replicas can mend it. It goes just fast enough
+//! Reads every segment now and then, so that damage is found while other replicas can repair it. It goes just fast enough
 //! to end within its period. It sets no timer: a poll makes up for the steps that have become due since the last.
 //!
 //! Restarts must not starve it. So a run's first pass begins where the last run's had got to, and goes round from there.

@@ -9,8 +9,8 @@ use shoal_base::mark;
 
 use super::Store;
 use crate::background::Garbage;
-use crate::journal::{SharedFile, Written};
 use crate::segment::{FileId, Segment};
+use crate::wal::{SharedFile, Written};
 
 pub(super) struct Sharing {
     pub sizes: BTreeMap<SharedFile, u64>,

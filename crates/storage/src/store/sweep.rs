@@ -97,7 +97,7 @@ impl Store {
         ]);
         self.recount_producers();
         self.sweep.wasteful = self.sweep_shared_files().or(wasted);
-        self.journal_high_watermarks();
+        self.wal_high_watermarks();
         self.plan_scrub(now.at);
     }
 
@@ -106,7 +106,7 @@ impl Store {
     }
 
     pub(super) fn next_slice(&mut self, now: Now) -> Option<Box<Pass>> {
-        if !self.journal.has_begun() {
+        if !self.wal.has_begun() {
             return None;
         }
         // A pass reads its inputs from disk, so none may still be on its way there.

@@ -8,13 +8,13 @@ use super::Store;
 use crate::job::{self, Job, Lane};
 use crate::reads::{Reader, Want};
 
-/// A probe writes one block, as the smallest write of the journal does.
-const PROMPT_PROBE: Duration = Work::Journal.allowance();
+/// A probe writes one block, as the smallest write of the WAL does.
+const PROMPT_PROBE: Duration = Work::Wal.allowance();
 /// A round that takes this long may just be large, or its disk may crawl. A probe tells which.
 const DOUBTFUL_ROUND: Duration = Duration::from_secs(1);
 
 pub(super) struct Timers {
-    journal: JobTimer,
+    wal: JobTimer,
     background: JobTimer,
     background_in_doubt: bool,
     /// The start of a late probe, or of a serious stall that the background lane may have caused.
@@ -31,7 +31,7 @@ pub(super) struct Timers {
 impl Default for Timers {
     fn default() -> Self {
         Self {
-            journal: JobTimer::new(Work::Journal),
+            wal: JobTimer::new(Work::Wal),
             background: JobTimer::new(Work::Segments),
             background_in_doubt: false,
             background_late_since: None,
@@ -95,7 +95,7 @@ impl Timers {
     /// No client waits for a transfer.
     fn of(&mut self, lane: Lane) -> Option<&mut JobTimer> {
         match lane {
-            Lane::Journal => Some(&mut self.journal),
+            Lane::Wal => Some(&mut self.wal),
             Lane::Background => Some(&mut self.background),
             Lane::Read => Some(&mut self.reads),
             Lane::Transfer => None,
@@ -108,20 +108,15 @@ impl Store {
         let timers = &self.timers;
         // A full disk has a backlog however fast it is, and is reported as full.
         let backlog = timers.backlog_stall(now).filter(|_| !self.is_full());
-        Stall::worst([
-            timers.journal.stall(now),
-            timers.background_stall(now),
-            timers.reads.stall(now),
-            backlog,
-        ])
+        Stall::worst([timers.wal.stall(now), timers.background_stall(now), timers.reads.stall(now), backlog])
     }
 
-    /// Gives the journal or the readers a small job if they are idle and their last was late, so that [`Health::stall`](super::Health::stall) stays true. To be
+    /// Gives the WAL or the readers a small job if they are idle and their last was late, so that [`Health::stall`](super::Health::stall) stays true. To be
     /// called a few times a second. It costs nothing while the disk keeps up.
     pub fn probe(&mut self) {
-        if self.timers.journal.needs_probe() {
-            mark!("storage: a late journal is probed");
-            self.probe_journal();
+        if self.timers.wal.needs_probe() {
+            mark!("storage: a late WAL is probed");
+            self.probe_wal();
         }
         if self.timers.reads.needs_probe() {
             mark!("storage: late reads are probed");
@@ -129,10 +124,10 @@ impl Store {
         }
     }
 
-    fn probe_journal(&mut self) {
+    fn probe_wal(&mut self) {
         match self.logs.keys().next().filter(|_| !self.is_full()) {
             Some(&id) => self.touch(id),
-            None => self.timers.journal.forgive(),
+            None => self.timers.wal.forgive(),
         }
     }
 

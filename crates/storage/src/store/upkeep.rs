@@ -9,9 +9,9 @@ use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, threshold};
 
 use super::Store;
 use crate::background::{Garbage, Round};
-use crate::journal::Ticket;
 use crate::segment::FileId;
 use crate::trouble::Trouble;
+use crate::wal::Lsn;
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
@@ -19,8 +19,8 @@ const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a ro
 
 #[derive(Default)]
 pub(super) struct Upkeep {
-    /// Files that can go once the journal is synced this far.
-    garbage: VecDeque<(Ticket, Garbage)>,
+    /// Files that can go once the WAL is synced this far.
+    garbage: VecDeque<(Lsn, Garbage)>,
     pub next_file: u64,
 }
 
@@ -34,8 +34,8 @@ impl Upkeep {
 impl Store {
     pub(super) fn is_congested(&self) -> bool {
         let without_segment = self.tails.unflushed + self.tails.flushing_weight;
-        without_segment.max(self.journal.unsynced_weight()) > self.limits.backlog
-            || self.journal.length() > self.limits.long_journal.max(self.limits.backlog) * 3 / 2
+        without_segment.max(self.wal.unsynced_weight()) > self.limits.backlog
+            || self.wal.length() > self.limits.long_wal.max(self.limits.backlog) * 3 / 2
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
@@ -44,16 +44,16 @@ impl Store {
         earliest([self.tails.next_expiry(), rounds.filter(|_| self.background.is_caught_up())])
     }
 
-    /// Until the journal says that these files are useless, recovery may still need them.
+    /// Until the WAL says that these files are useless, recovery may still need them.
     pub(super) fn remove_when_synced(&mut self, files: impl IntoIterator<Item = Garbage>) {
-        self.upkeep.garbage.extend(files.into_iter().map(|file| (self.journal.written(), file)));
+        self.upkeep.garbage.extend(files.into_iter().map(|file| (self.wal.written(), file)));
     }
 
     pub(super) fn next_round(&mut self, now: Now) -> Option<Box<Round>> {
         if self.background.is_in_flight() {
             return None;
         }
-        if self.journal.has_begun() && !self.background.is_stuck() {
+        if self.wal.has_begun() && !self.background.is_stuck() {
             self.advance_checkpoint(now.at);
             self.flush_if_crowded();
         }
@@ -81,8 +81,8 @@ impl Store {
     }
 
     fn remove_garbage(&mut self) {
-        let synced = self.journal.synced();
-        let garbage = iter::from_fn(|| self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced));
+        let synced = self.wal.synced();
+        let garbage = iter::from_fn(|| self.upkeep.garbage.pop_front_if(|(lsn, _)| *lsn <= synced));
         // On a full disk, the next round may be a while.
         let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND.get() };
         // Each goes ahead of the last, and a segment must outlast the making of its holes.

@@ -38,7 +38,7 @@ impl Store {
     /// Whether the log has no damage that is known, or that [`Store::verify`] has yet to find, or that a crash would bring back.
     pub fn is_sound(&self, id: PartitionId) -> bool {
         let log = &self.logs[&id];
-        !self.is_verifying(id) && !log.is_damaged() && !log.is_outdated() && !self.has_unsaved_mend(id)
+        !self.is_verifying(id) && !log.is_damaged() && !log.is_outdated() && !self.has_unsaved_repair(id)
     }
 
     pub(super) fn go_on_verifying(&mut self) {

@@ -189,7 +189,7 @@ fn a_store_whose_every_free_byte_is_taken_goes_on_recording_deletions() {
 }
 
 #[test]
-fn a_disk_that_another_program_fills_is_noticed_though_the_journal_need_not_grow() {
+fn a_disk_that_another_program_fills_is_noticed_though_the_wal_need_not_grow() {
     let mut rig = Rig::new(keep_all());
     rig.fill(600);
     rig.wait(60);

@@ -313,7 +313,7 @@ fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {
     let wanted = damaged.store.wanted_patches(P).remove(0);
     assert!(wanted == (1..2) && sound.log().purged() >= 2);
     let patch = sound.ask(|store| store.patch(P, wanted.clone())).unwrap();
-    assert_eq!(damaged.store.mend(damaged.now.at, P, patch), Err(Unfitting));
+    assert_eq!(damaged.store.repair(damaged.now.at, P, patch), Err(Unfitting));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch, PartitionId};
 use shoal_disk::Disk;
-use shoal_storage::{Limits, Notice, Store, Ticket};
+use shoal_storage::{Limits, Lsn, Notice, Store};
 
 use crate::faults::{for_seeds, scripted};
 use crate::rig::{P, Rig, keep_all, partition};
@@ -28,7 +28,7 @@ fn any_file_can_be_flipped_cut_or_lost() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let files: Vec<_> = rig.disk.files().into_iter().filter(|&(_, size)| size > 0).collect();
         let (name, size) = &files[rng.random_range(0..files.len())];
-        // Most of a journal's block is padding, so aim at the start of one.
+        // Most of a WAL's block is padding, so aim at the start of one.
         let at = rng.random_range(0..*size);
         let at = if name.starts_with("journal") { at / 4096 * 4096 + at % 100 } else { at };
         match rng.random_range(0..4) {
@@ -40,7 +40,7 @@ fn any_file_can_be_flipped_cut_or_lost() {
         let mut after = rig.after_power_cut(seed);
         let seen = observe(&mut after);
         let is_damaged = |id| after.store.log(id).unwrap().is_damaged();
-        let oldest = if name.starts_with("journal") { Ticket::default() } else { rig.store.synced() };
+        let oldest = if name.starts_with("journal") { Lsn::default() } else { rig.store.synced() };
         let once_held = script.states_since(oldest).any(|state| {
             state.keys().eq(seen.keys())
                 && state.iter().zip(seen.values()).all(|((&id, held), seen)| {
@@ -228,7 +228,7 @@ fn a_short_segment_is_found_at_start_before_any_read() {
 }
 
 #[test]
-fn frames_beyond_journal_damage_never_come_back() {
+fn frames_beyond_wal_damage_never_come_back() {
     let mut rig = Rig::new(keep_all());
     let batches = rig.fill(3);
     rig.disk.flip_bit("journal-0", (4096 + 50) * 8);

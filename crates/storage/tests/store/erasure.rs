@@ -167,7 +167,7 @@ fn erasures_do_not_cut_a_log_into_ever_more_segments() {
 }
 
 #[test]
-fn a_store_whose_journal_is_wiped_still_notices_the_loss_of_its_checkpoint() {
+fn a_store_whose_wal_is_wiped_still_notices_the_loss_of_its_checkpoint() {
     let (mut rng, mut rig) = (SmallRng::seed_from_u64(0), open(Rig::new(keep_all())));
     rig.append(None);
     append(&mut rig, &mut rng, KEPT);

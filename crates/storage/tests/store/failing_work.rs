@@ -1,4 +1,4 @@
-//! Any one call of a pass, a mend or a setting aside may fail. The store then goes on, or is started again with its page
+//! Any one call of a pass, a repair or a setting aside may fail. The store then goes on, or is started again with its page
 //! cache as it was. A power cut after that costs nothing.
 
 use shoal_base::Offset;
@@ -7,7 +7,7 @@ use shoal_storage::{Certainty, lost};
 
 use crate::compaction::{compacted, put, records, table};
 use crate::faults::{EIO, ENOSPC};
-use crate::mending::{pass_a_patch, twins, unreadable};
+use crate::repairing::{pass_a_patch, twins, unreadable};
 use crate::rig::{P, Rig, keep_all};
 
 /// Gives the store as `work` leaves it, after a failure at each of its calls and a power cut. `work` is done twice.
@@ -56,7 +56,7 @@ fn in_a_pass() {
 }
 
 #[test]
-fn in_a_mend() {
+fn in_a_repair() {
     let (_, mut other, batches) = twins();
     let begin = || {
         let (mut rig, ..) = twins();

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch};
 use shoal_disk::MemoryDisk;
-use shoal_storage::{Lane, Limits, Store, Ticket};
+use shoal_storage::{Lane, Limits, Lsn, Store};
 
 use crate::rig::{P, Rig, keep_all};
 use crate::twin::{Script, observe};
@@ -83,7 +83,7 @@ fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
             let mut restarted = Rig::on(rig.disk.copy());
             let mut cut = restarted.after_power_cut(call);
             script.resume(&mut restarted, rig.store.synced());
-            script.resume(&mut cut, Ticket::default());
+            script.resume(&mut cut, Lsn::default());
         }
     });
 }
@@ -96,7 +96,7 @@ fn every_disk_call_can_find_no_room() {
             let mut restarted = Rig::on(rig.disk.copy());
             let mut cut = restarted.after_power_cut(call);
             script.resume(&mut restarted, rig.store.synced());
-            script.resume(&mut cut, Ticket::default());
+            script.resume(&mut cut, Lsn::default());
         }
     });
 }
@@ -121,14 +121,14 @@ fn power_can_fail_at_every_disk_call_of_a_recovery() {
 }
 
 #[test]
-fn the_journal_is_not_reused_while_checkpoints_keep_being_cut_short() {
+fn the_wal_is_not_reused_while_checkpoints_keep_being_cut_short() {
     let mut rig = Rig::new(keep_all());
     let batches = rig.fill(1);
     for epoch in (1..=40).map(LeaderEpoch) {
         rig.store.stamp(P, epoch);
         rig.tick(Duration::from_secs(1));
         rig.poll();
-        rig.run_one(Lane::Journal);
+        rig.run_one(Lane::Wal);
         rig.report_one();
         if epoch.0 % 10 == 0 {
             rig = rig.after_power_cut(0);
@@ -144,7 +144,7 @@ fn a_backlog_becomes_durable_part_by_part() {
     (0..12).for_each(|offset| rig.store.append(rig.now, P, batch(offset)));
     assert!(rig.store.health(rig.now).congested);
     rig.poll();
-    rig.run_one(Lane::Journal);
+    rig.run_one(Lane::Wal);
     assert_eq!(rig.after_power_cut(0).read_all(P), (0..5).map(batch).collect::<Vec<_>>());
     rig.settle();
     assert!(!rig.store.health(rig.now).congested);

@@ -10,7 +10,7 @@ use shoal_disk::MemoryDisk;
 use shoal_storage::{Done, Expiry, Job, Lane, Limits, Log, Lookup, Notice, Store};
 
 pub const P: PartitionId = partition(0);
-pub const LANES: [Lane; 3] = [Lane::Journal, Lane::Background, Lane::Read];
+pub const LANES: [Lane; 3] = [Lane::Wal, Lane::Background, Lane::Read];
 
 pub const fn partition(index: u32) -> PartitionId {
     PartitionId { topic: TopicId(1), index }

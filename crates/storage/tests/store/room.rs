@@ -7,7 +7,7 @@ use shoal_storage::{Limits, Store};
 
 use crate::rig::{P, Rig, keep_all};
 
-fn journal_bytes(rig: &Rig) -> u64 {
+fn wal_bytes(rig: &Rig) -> u64 {
     rig.disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).map(|(_, size)| size).sum()
 }
 
@@ -19,7 +19,7 @@ fn removing_a_log_makes_room_although_only_the_write_ahead_log_holds_its_records
     let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
     rig.lead(P, keep_all());
     rig.fill(5000);
-    assert!(journal_bytes(&rig) > 16 << 20 && rig.segment_files().is_empty());
+    assert!(wal_bytes(&rig) > 16 << 20 && rig.segment_files().is_empty());
 
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     rig.wait(2);

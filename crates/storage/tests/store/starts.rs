@@ -85,7 +85,7 @@ fn a_start_that_has_no_room_to_keep_records_waits_for_some() {
 }
 
 #[test]
-fn a_journal_that_is_removed_or_cut_anywhere_is_missed_once() {
+fn a_wal_that_is_removed_or_cut_anywhere_is_missed_once() {
     for batches in [3, 61, 62, 63] {
         let (rig, _) = written(batches);
         let files =
@@ -108,7 +108,7 @@ fn a_journal_that_is_removed_or_cut_anywhere_is_missed_once() {
 }
 
 #[test]
-fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_journal_is_gone() {
+fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_wal_is_gone() {
     let mut ever_kept = 0;
     for batches in 20..80 {
         let (rig, batches) = written(batches);
@@ -164,7 +164,7 @@ fn a_damaged_last_write_is_a_loss_after_a_clean_stop_and_is_kept_after_a_crash()
 }
 
 #[test]
-fn after_a_clean_stop_no_harm_to_the_journal_loses_anything_unnoticed() {
+fn after_a_clean_stop_no_harm_to_the_wal_loses_anything_unnoticed() {
     for_seeds(500, |seed| {
         let (mut rig, script) = scripted(seed, 600, 0..0);
         rig.settle();
@@ -248,7 +248,7 @@ fn a_copy_of_the_checkpoint_that_cannot_be_read_is_made_anew_unless_it_is_the_la
 }
 
 #[test]
-fn a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame() {
+fn a_block_of_the_wal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame() {
     let (rig, batches) = written(3);
     rig.disk.open("journal-0").unwrap().resize(8 * BLOCK as u64).unwrap();
     for block in 0..8 {
@@ -292,7 +292,7 @@ fn zeros_in_place_of_frames_that_are_a_few_seconds_old_are_a_loss_even_after_a_c
 fn written_alone(batches: usize) -> Rig {
     let (mut rig, _) = written(0);
     for _ in 0..batches {
-        rig.store.demand_receipt();
+        rig.store.demand_commit_record();
         rig.append(None);
     }
     rig
@@ -303,8 +303,8 @@ fn zeros_in_place_of_the_last_frames_are_a_loss_even_after_a_crash() {
     for (batches, zeroed) in [(1, 1), (3, 1), (3, 3), (4, 1), (4, 2)] {
         let rig = written_alone(batches);
         rig.disk.cut_power(0);
-        let journal = rig.disk.open_existing("journal-0").unwrap();
-        journal.write_at(((batches - zeroed) * BLOCK) as u64, &vec![0; zeroed * BLOCK]).unwrap();
+        let wal = rig.disk.open_existing("journal-0").unwrap();
+        wal.write_at(((batches - zeroed) * BLOCK) as u64, &vec![0; zeroed * BLOCK]).unwrap();
         let after = Rig::on(rig.disk.copy());
         assert!(is_disowned(&after.disk), "zeros in place of the last frames went unnoticed");
         Identity::claim(&after.disk, BrokerId(1), 2).unwrap();
@@ -313,7 +313,7 @@ fn zeros_in_place_of_the_last_frames_are_a_loss_even_after_a_crash() {
 }
 
 #[test]
-fn a_damaged_last_write_with_a_receipt_is_a_loss_even_after_a_crash() {
+fn a_damaged_last_write_with_a_commit_record_is_a_loss_even_after_a_crash() {
     let rig = written_alone(3);
     damage_frame(&rig.disk, 2);
     assert!(is_disowned(&rig.after_power_cut(0).disk));
@@ -330,11 +330,11 @@ fn unreadable_frames_behind_a_zeroed_header_are_not_overwritten() {
 }
 
 #[test]
-fn a_power_cut_around_a_receipt_is_no_loss_and_leaves_the_receipt_before_it() {
+fn a_power_cut_around_a_commit_record_is_no_loss_and_leaves_the_commit_record_before_it() {
     for (call, seed) in (0..8).flat_map(|call| (0..20).map(move |seed| (call, seed))) {
         let mut rig = written_alone(3);
         rig.disk.fail_calls(rig.disk.calls() + call..u64::MAX);
-        rig.store.demand_receipt();
+        rig.store.demand_commit_record();
         rig.append(None);
         rig.disk.fail_calls(0..0);
         rig.disk.cut_power(seed);
@@ -358,7 +358,7 @@ fn the_sound_batches_of_a_block_that_has_lost_its_header_are_kept() {
 }
 
 #[test]
-fn a_damaged_last_write_whose_receipt_cannot_be_read_is_a_loss() {
+fn a_damaged_last_write_whose_commit_record_cannot_be_read_is_a_loss() {
     let rig = written_alone(3);
     damage_frame(&rig.disk, 2);
     let after = with_bad_sector(&rig, "frames-acknowledged", 0..2 * BLOCK as u64).unwrap();

@@ -10,7 +10,7 @@ use shoal_storage::{Lane, ReceivedRange};
 use crate::rig::{P, Rig, keep_all};
 
 const BATCHES: usize = 90;
-/// The follower has these from its journal.
+/// The follower has these from its WAL.
 const HELD: usize = 5;
 
 /// Three producers take turns.
@@ -77,14 +77,14 @@ fn a_power_cut_at_any_moment_leaves_a_prefix_with_all_that_was_synced() {
             rig.poll();
             match rng.random_range(0..8) {
                 0 => ranges.next().into_iter().for_each(|range| rig.store.receive(P, range, 0)),
-                1 => rig.run_one(Lane::Journal),
+                1 => rig.run_one(Lane::Wal),
                 2 => rig.run_one(Lane::Background),
                 3 | 4 => rig.run_newest(Lane::Transfer),
                 _ => rig.report_one(),
             }
             let until = rig.store.adopt_segments(P);
             adopted.extend(until.map(|until| (rig.store.written(), until)));
-            let (_, synced) = *adopted.iter().rfind(|(ticket, _)| *ticket <= rig.store.synced()).unwrap();
+            let (_, synced) = *adopted.iter().rfind(|(lsn, _)| *lsn <= rig.store.synced()).unwrap();
             assert!(assert_is_prefix(&mut rig.after_power_cut(step), &batches) >= synced as usize);
             if synced == last {
                 break;
@@ -124,7 +124,7 @@ fn a_transfer_that_stops_leaves_the_log_and_the_disk_as_they_were() {
 }
 
 #[test]
-fn a_start_knows_if_a_segment_is_missing_that_only_the_journal_names() {
+fn a_start_knows_if_a_segment_is_missing_that_only_the_wal_names() {
     let (_, ranges, mut rig) = begun();
     ranges.into_iter().for_each(|range| rig.store.receive(P, range, 0));
     rig.wait(1);

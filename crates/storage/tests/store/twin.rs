@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Sequence};
-use shoal_storage::{Lookup, PastProducers, Pick, Query, Reader, SequenceCheck, Ticket};
+use shoal_storage::{Lookup, Lsn, PastProducers, Pick, Query, Reader, SequenceCheck};
 
 use crate::rig::{LANES, Rig, keep_all, partition};
 
@@ -37,8 +37,8 @@ pub fn observe(rig: &mut Rig) -> State {
 pub struct Script {
     rng: SmallRng,
     state: State,
-    /// Every state so far, with the ticket that makes it durable.
-    history: Vec<(Ticket, State)>,
+    /// Every state so far, with the LSN that makes it durable.
+    history: Vec<(Lsn, State)>,
     epoch: LeaderEpoch,
     /// For each start that a log has had, the batches below it, whose producers the log still knows.
     deleted: BTreeMap<(PartitionId, Offset), Vec<Batch>>,
@@ -51,19 +51,19 @@ impl Script {
     }
 
     /// From the last that was reported durable.
-    pub fn states_since(&self, synced: Ticket) -> impl Iterator<Item = &State> {
-        let durable = self.history.partition_point(|(ticket, _)| *ticket <= synced) - 1;
+    pub fn states_since(&self, synced: Lsn) -> impl Iterator<Item = &State> {
+        let durable = self.history.partition_point(|(lsn, _)| *lsn <= synced) - 1;
         self.history[durable..].iter().map(|(_, state)| state)
     }
 
     /// Holds a recovered store to the history, and goes on from the state that it came back in.
-    pub fn resume(&mut self, rig: &mut Rig, synced: Ticket) {
+    pub fn resume(&mut self, rig: &mut Rig, synced: Lsn) {
         self.state = observe(rig);
         assert!(
             self.states_since(synced).any(|state| *state == self.state),
             "recovered a state it should not"
         );
-        self.history = vec![(Ticket::default(), self.state.clone())];
+        self.history = vec![(Lsn::default(), self.state.clone())];
         for id in self.state.keys() {
             assert!(!rig.store.log(*id).unwrap().is_damaged());
         }

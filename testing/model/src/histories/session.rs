@@ -1,14 +1,15 @@
 //! How a session begins: the two logs are compared, and then the follower cuts its own or the leader yields.
 
-use super::state::{Broker, Record, Standing, State};
+use super::state::{Broker, Record, ReplicaState, State};
 use super::{Histories, Rule};
 
 impl Histories {
     pub(super) fn open_session(&self, state: &mut State, leader: usize, follower: usize) {
         let (ours, theirs) = (state.brokers[leader], state.brokers[follower]);
-        let standing = state.metadata.standings[follower];
-        let parting = self.compare_batches(&ours, &theirs, self.compare_histories(&ours, &theirs), standing);
-        if self.yields(&ours, &theirs, parting, standing) {
+        let replica_state = state.metadata.replica_states[follower];
+        let parting =
+            self.compare_batches(&ours, &theirs, self.compare_histories(&ours, &theirs), replica_state);
+        if self.yields(&ours, &theirs, parting, replica_state) {
             state.brokers[leader].has_yielded = true;
             state.brokers[leader].stamp.take_if(|_| self.keeps(Rule::YieldingClearsTheStamp));
             return state.restart(leader);
@@ -41,15 +42,15 @@ impl Histories {
     }
 
     /// The first offset at which they are found to differ, or `end`.
-    fn compare_batches(&self, ours: &Broker, theirs: &Broker, end: u8, standing: Standing) -> u8 {
+    fn compare_batches(&self, ours: &Broker, theirs: &Broker, end: u8, replica_state: ReplicaState) -> u8 {
         let first_difference = |from: u8| {
             let mut readable = from.max(ours.start).max(theirs.start)..end;
             readable.find(|&at| ours.log[usize::from(at)].contents != theirs.log[usize::from(at)].contents)
         };
         let committed = theirs.committed.min(end);
-        let from = match standing {
+        let from = match replica_state {
             _ if !self.keeps(Rule::TailsAreCompared) => end,
-            Standing::Behind if self.keeps(Rule::OutsidersLastBatchIsCompared) => {
+            ReplicaState::Behind if self.keeps(Rule::OutsidersLastBatchIsCompared) => {
                 committed.min(ours.committed).saturating_sub(1)
             }
             _ if self.keeps(Rule::LeadersTailIsCompared) => committed.min(ours.committed),
@@ -61,14 +62,14 @@ impl Histories {
             .unwrap_or(end)
     }
 
-    fn yields(&self, ours: &Broker, theirs: &Broker, parting: u8, standing: Standing) -> bool {
+    fn yields(&self, ours: &Broker, theirs: &Broker, parting: u8, replica_state: ReplicaState) -> bool {
         let has_forgotten = parting < theirs.log.end() && theirs.stamp == ours.leads;
         let lacks_a_commit =
             parting.max(theirs.start) < theirs.committed && theirs.last_commit() > ours.last_commit();
-        let could_lead = match standing {
-            Standing::Trusted => self.keeps(Rule::LeaderYieldsToTheTrusted),
-            Standing::Suspect => self.keeps(Rule::LeaderYieldsToSuspects) && theirs.stamp.is_some(),
-            Standing::Behind => false,
+        let could_lead = match replica_state {
+            ReplicaState::Trusted => self.keeps(Rule::LeaderYieldsToTheTrusted),
+            ReplicaState::Suspect => self.keeps(Rule::LeaderYieldsToSuspects) && theirs.stamp.is_some(),
+            ReplicaState::Behind => false,
         };
         could_lead && (lacks_a_commit || has_forgotten && self.keeps(Rule::LeaderYieldsToItsOwnStamp))
     }

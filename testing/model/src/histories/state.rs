@@ -16,7 +16,7 @@ pub struct Record {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Standing {
+pub enum ReplicaState {
     Trusted,
     Suspect,
     Behind,
@@ -26,7 +26,7 @@ pub enum Standing {
 pub struct Metadata {
     pub epoch: u8,
     pub leader: Option<u8>,
-    pub standings: [Standing; BROKERS],
+    pub replica_states: [ReplicaState; BROKERS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,10 +91,10 @@ impl Broker {
 
 impl State {
     pub fn first(in_sync: usize) -> Self {
-        let standings =
-            std::array::from_fn(|it| if it < in_sync { Standing::Trusted } else { Standing::Behind });
+        let replica_states =
+            std::array::from_fn(|it| if it < in_sync { ReplicaState::Trusted } else { ReplicaState::Behind });
         let mut state = Self {
-            metadata: Metadata { epoch: 0, leader: None, standings },
+            metadata: Metadata { epoch: 0, leader: None, replica_states },
             brokers: Default::default(),
             in_session: Default::default(),
             snapshot: Snapshot::NotTaken,
@@ -113,12 +113,12 @@ impl State {
         (self.brokers[leader].leads == Some(self.metadata.epoch)).then_some(leader)
     }
 
-    pub fn with(&self, standing: Standing) -> impl Iterator<Item = usize> {
-        (0..BROKERS).filter(move |&it| self.metadata.standings[it] == standing)
+    pub fn with(&self, replica_state: ReplicaState) -> impl Iterator<Item = usize> {
+        (0..BROKERS).filter(move |&it| self.metadata.replica_states[it] == replica_state)
     }
 
     pub fn in_sync(&self) -> impl Iterator<Item = usize> {
-        self.with(Standing::Trusted).chain(self.with(Standing::Suspect))
+        self.with(ReplicaState::Trusted).chain(self.with(ReplicaState::Suspect))
     }
 
     pub fn knows_what_clients_were_told(&self, broker: usize) -> bool {
@@ -150,8 +150,8 @@ impl State {
     pub fn restart(&mut self, broker: usize) {
         self.brokers[broker].run += 1;
         (self.brokers[broker].leads, self.in_session[broker]) = (None, false);
-        if self.metadata.standings[broker] == Standing::Trusted {
-            self.metadata.standings[broker] = Standing::Suspect;
+        if self.metadata.replica_states[broker] == ReplicaState::Trusted {
+            self.metadata.replica_states[broker] = ReplicaState::Suspect;
         }
         if self.role_of(broker).is_some() {
             self.begin_epoch(None);

@@ -1,7 +1,7 @@
 //! What can happen, and when.
 
 use super::session::stamp;
-use super::state::{BROKERS, Broker, Record, Snapshot, Standing, State};
+use super::state::{BROKERS, Broker, Record, ReplicaState, Snapshot, State};
 use super::{Fault, Histories, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,8 +54,8 @@ impl Histories {
                 let is_assumed = self.keeps(Rule::SomeHolderIsHeard) && !self.holders_may_be_away;
                 may_change_set
                     && is_follower(it)
-                    && metadata.standings[it] != Standing::Behind
-                    && others().all(|other| metadata.standings[other] == Standing::Trusted)
+                    && metadata.replica_states[it] != ReplicaState::Behind
+                    && others().all(|other| metadata.replica_states[other] == ReplicaState::Trusted)
                     && others().count() == 2
                     && (!is_assumed || others().any(|other| state.knows_what_clients_were_told(other)))
             }
@@ -64,7 +64,7 @@ impl Histories {
                     brokers[it].stamp == leader.leads && brokers[it].committed >= leader.committed
                 };
                 may_change_set
-                    && metadata.standings[it] != Standing::Trusted
+                    && metadata.replica_states[it] != ReplicaState::Trusted
                     && leader_of(it).is_some_and(is_fit)
             }
             Step::Elect(it) => {
@@ -78,7 +78,7 @@ impl Histories {
             Step::BackUp => {
                 state.snapshot == Snapshot::NotTaken
                     && self.fault == Fault::Restore
-                    && state.with(Standing::Behind).all(|it| it == 2)
+                    && state.with(ReplicaState::Behind).all(|it| it == 2)
             }
             Step::GoBack => match state.snapshot {
                 // Any other run is refused by its peers, and comes back as an old disk does.
@@ -110,15 +110,15 @@ impl Histories {
                 state.brokers[it].committed = ours.committed.min(state.brokers[it].log.end())
             }
             Step::Drop(it) | Step::Vouch(it) => {
-                state.metadata.standings[it] =
-                    if step == Step::Drop(it) { Standing::Behind } else { Standing::Trusted };
+                state.metadata.replica_states[it] =
+                    if step == Step::Drop(it) { ReplicaState::Behind } else { ReplicaState::Trusted };
                 state.used.set_changes += 1;
             }
             Step::Elect(it) => {
                 let has_better =
                     state.in_sync().any(|other| state.brokers[other].stamp.is_some() && other != it);
                 state.harm.wins_in_vain |= state.brokers[it].has_yielded && has_better;
-                state.metadata.standings[it] = Standing::Trusted;
+                state.metadata.replica_states[it] = ReplicaState::Trusted;
                 state.begin_epoch(Some(it));
                 state.used.elections += 1;
             }
@@ -147,13 +147,13 @@ impl Histories {
 
 fn can_win(state: &State, it: usize) -> bool {
     let reach = |it: usize| (state.brokers[it].stamp, state.brokers[it].log.end());
-    match state.metadata.standings[it] {
-        Standing::Trusted => true,
-        Standing::Suspect => {
-            state.with(Standing::Trusted).count() == 0
+    match state.metadata.replica_states[it] {
+        ReplicaState::Trusted => true,
+        ReplicaState::Suspect => {
+            state.with(ReplicaState::Trusted).count() == 0
                 && state.in_sync().all(|other| reach(other) <= reach(it))
         }
-        Standing::Behind => false,
+        ReplicaState::Behind => false,
     }
 }
 
@@ -173,7 +173,7 @@ fn go_back(state: &mut State) {
                 *now = Broker { run: now.run, ..then };
             }
             (0..BROKERS).for_each(|it| state.restart(it));
-            state.metadata.standings[2] = Standing::Behind;
+            state.metadata.replica_states[2] = ReplicaState::Behind;
         }
         Snapshot::NotTaken | Snapshot::Spent => unreachable!("there is nothing to go back to"),
     }

@@ -176,7 +176,7 @@ impl Replicas {
         let me = &mut state.brokers[broker];
 
         if let Some(last) =
-            last.filter(|_| me.leading.is_some() && new.cuts_overhang && new.epoch > old.epoch)
+            last.filter(|_| me.leading.is_some() && new.cuts_uncommitted_tail && new.epoch > old.epoch)
         {
             me.write(Stamped { log: last.log.prefix(last.start.max(last.watermark)), ..me.written });
         }

@@ -1,7 +1,7 @@
 //! What the controller may commit. Each step adds one view to the metadata log.
 
 use super::pairs::Pair;
-use super::state::{Purpose, Set, Stamped, Standing, State, View, brokers};
+use super::state::{Purpose, ReplicaState, Set, Stamped, State, View, brokers};
 use super::{Replicas, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,7 +17,7 @@ pub enum Step {
     ElectByReports(usize),
     MakeWay(usize),
     Renew {
-        cuts_overhang: bool,
+        cuts_uncommitted_tail: bool,
     },
     Force(usize),
     /// A replica that is out of sync is removed, loses its log, and is added again.
@@ -36,7 +36,9 @@ impl Replicas {
             _ => {}
         }
         if may_elect && self.renewals && view.leader.is_some() {
-            [false, true].into_iter().for_each(|cuts_overhang| offer(Step::Renew { cuts_overhang }));
+            [false, true]
+                .into_iter()
+                .for_each(|cuts_uncommitted_tail| offer(Step::Renew { cuts_uncommitted_tail }));
         }
         if may_elect && view.leader.is_some() {
             offer(Step::BeginLeaderlessEpoch);
@@ -135,11 +137,12 @@ impl Replicas {
                 state.used.absentees += 1;
             }
             Step::Drop(broker) => {
-                new.standings[broker] = Standing::Behind;
+                new.replica_states[broker] = ReplicaState::Behind;
                 state.used.set_changes += 1;
             }
             Step::Accept(set) => {
-                new.standings = set.map(|is_in| if is_in { Standing::Trusted } else { Standing::Behind });
+                new.replica_states =
+                    set.map(|is_in| if is_in { ReplicaState::Trusted } else { ReplicaState::Behind });
                 state.proposal = None;
                 state.used.set_changes += 1;
             }
@@ -147,21 +150,21 @@ impl Replicas {
                 self.pin(state, &mut new, pair);
                 state.proposal = None;
             }
-            Step::Renew { cuts_overhang } => {
+            Step::Renew { cuts_uncommitted_tail } => {
                 new.begin_epoch(old.leader);
-                new.cuts_overhang = cuts_overhang;
+                new.cuts_uncommitted_tail = cuts_uncommitted_tail;
                 self.void_pairs(&mut new, Rule::RenewalVoidsPairs);
                 state.used.elections += 1;
             }
             Step::MakeWay(broker) => {
-                new.standings[broker] = Standing::Trusted;
+                new.replica_states[broker] = ReplicaState::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 self.void_pairs(&mut new, Rule::MakingWayVoidsPairs);
                 state.used.elections += 1;
             }
             Step::Force(broker) => {
                 brokers().for_each(|b| new.suspect(b));
-                new.standings[broker] = Standing::Trusted;
+                new.replica_states[broker] = ReplicaState::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 (new.pairs_from, new.pin) = (new.epoch, (new.epoch, 0));
                 state.forced_in = new.epoch;
@@ -179,13 +182,13 @@ impl Replicas {
             Step::ElectTrusted(broker) | Step::ElectByReports(broker) => {
                 state.has_outvoted |=
                     self.all_may_forget && !old.is_trusted(broker) && state.outvotes(broker);
-                new.standings[broker] = Standing::Trusted;
+                new.replica_states[broker] = ReplicaState::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 state.used.elections += 1;
             }
         }
-        brokers().for_each(|b| new.blank[b] &= new.standings[b] == Standing::Suspect);
-        if (new.epoch, new.standings) != (old.epoch, old.standings) {
+        brokers().for_each(|b| new.blank[b] &= new.replica_states[b] == ReplicaState::Suspect);
+        if (new.epoch, new.replica_states) != (old.epoch, old.replica_states) {
             new.version = old.version + 1;
         }
         if new.epoch != old.epoch && self.keeps(Rule::ReportsAreOfTheEpoch) {
@@ -205,12 +208,12 @@ impl Replicas {
 impl View {
     fn suspect(&mut self, broker: usize) {
         if self.is_trusted(broker) {
-            self.standings[broker] = Standing::Suspect;
+            self.replica_states[broker] = ReplicaState::Suspect;
         }
     }
 
     fn begin_epoch(&mut self, leader: Option<u8>) {
         self.epoch += 1;
-        (self.leader, self.cuts_overhang) = (leader, false);
+        (self.leader, self.cuts_uncommitted_tail) = (leader, false);
     }
 }

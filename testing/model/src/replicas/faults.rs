@@ -1,6 +1,6 @@
 //! What can befall a broker's disk, and for how long it then counts as forgetful.
 
-use super::state::{Stamped, Standing, State};
+use super::state::{ReplicaState, Stamped, State};
 use super::{Replicas, Rule};
 use crate::list::List;
 
@@ -126,8 +126,8 @@ impl Replicas {
         for (broker, it) in state.brokers.iter_mut().enumerate() {
             let is_recorded =
                 view.incarnations[broker] == it.incarnation && view.damages[broker] == it.damages;
-            let is_suspect =
-                view.standings[broker] == Standing::Suspect && self.keeps(Rule::ForgetfulWhileSuspect);
+            let is_suspect = view.replica_states[broker] == ReplicaState::Suspect
+                && self.keeps(Rule::ForgetfulWhileSuspect);
             it.forgetful &= !is_recorded || is_suspect || view.gone[broker];
             // A reverted leader may vouch for it.
             it.is_excused |= self.reverts > 0 && !view.is_member(broker);

@@ -3,7 +3,7 @@
 //! A follower confirms a record only once it knows that its leader has synced it too. It keeps that as its [`Pair`]. Left
 //! alone, it has the other replica of its pair put on record as the only other member, and may then serve those records.
 
-use super::state::{Broker, Log, Reach, Reign, Stamped, Standing, State, View, brokers};
+use super::state::{Broker, Log, Reach, Reign, ReplicaState, Stamped, State, View, brokers};
 use super::{Replicas, Rule};
 
 /// The log is synced this far, with the stamp of this epoch, both here and by this run of that epoch's leader.
@@ -118,9 +118,9 @@ impl Replicas {
         let (with, is_next) = (pair.with as usize, view.epoch == pair.epoch + 1);
         let stays_trusted = view.is_trusted(with) && (is_next || !self.keeps(Rule::PinSuspectsAfterAGap));
         for b in brokers().filter(|&b| Some(b as u8) != view.leader && self.keeps(Rule::PinDropsTheRest)) {
-            view.standings[b] = Standing::Behind;
+            view.replica_states[b] = ReplicaState::Behind;
         }
-        view.standings[with] = if stays_trusted { Standing::Trusted } else { Standing::Suspect };
+        view.replica_states[with] = if stays_trusted { ReplicaState::Trusted } else { ReplicaState::Suspect };
         view.pin = (view.epoch, pair.end);
         view.version += 1;
         state.reigns.last_mut().expect("a leader has asked").pinned = pair.end;

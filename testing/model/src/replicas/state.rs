@@ -20,7 +20,7 @@ pub type Reach = (u8, u8);
 pub type Set = [bool; 3];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Standing {
+pub enum ReplicaState {
     Trusted,
     Suspect,
     #[default]
@@ -33,7 +33,7 @@ pub struct View {
     pub epoch: u8,
     pub version: u8,
     pub leader: Option<u8>,
-    pub standings: [Standing; 3],
+    pub replica_states: [ReplicaState; 3],
     pub incarnations: [u8; 3],
     /// Which disk each broker has registered.
     pub disks: [u8; 3],
@@ -48,7 +48,7 @@ pub struct View {
     /// The last epoch whose leader had its pair pinned, or was forced, and the end of that pair.
     pub pin: (u8, u8),
     /// The epoch is a renewal, as which its leader cuts what it has not committed.
-    pub cuts_overhang: bool,
+    pub cuts_uncommitted_tail: bool,
 }
 
 /// A replica's log, with the last epoch whose start it has reached.
@@ -166,11 +166,11 @@ pub struct State {
 
 impl View {
     pub fn is_member(&self, broker: usize) -> bool {
-        self.standings[broker] != Standing::Behind
+        self.replica_states[broker] != ReplicaState::Behind
     }
 
     pub fn is_trusted(&self, broker: usize) -> bool {
-        self.standings[broker] == Standing::Trusted
+        self.replica_states[broker] == ReplicaState::Trusted
     }
 
     pub fn is_led_by(&self, broker: usize) -> bool {
@@ -181,8 +181,9 @@ impl View {
 impl State {
     pub fn first(members: usize, pairs: bool) -> Self {
         let mut state = Self::default();
-        let standings = array::from_fn(|b| if b < members { Standing::Trusted } else { Standing::Behind });
-        state.views.push(View { epoch: 1, leader: Some(0), standings, ..View::default() });
+        let replica_states =
+            array::from_fn(|b| if b < members { ReplicaState::Trusted } else { ReplicaState::Behind });
+        state.views.push(View { epoch: 1, leader: Some(0), replica_states, ..View::default() });
         state.reigns.push(Reign { epoch: 1, notice: Some(0), ..Reign::default() });
         for broker in &mut state.brokers {
             (broker.written.stamp, broker.synced.stamp) = (1, 1);

@@ -6,7 +6,7 @@
 use shoal_base::{Batch, BrokerId};
 
 use super::settings::keeping_all;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
 use crate::{Dice, Drive, Sim, ms, secs};
 
@@ -14,7 +14,7 @@ pub async fn strike(sim: &Sim) {
     let staying = Vec::from_iter(sim.image().brokers().filter(|it| !it.draining).map(|it| it.id()));
     if !staying.is_empty() && sim.is_sound() {
         let broker = sim.roll(|dice| dice.pick(&staying));
-        sim.within(4 * TIME_TO_MEND, "a broker starts on a harmed write-ahead log", unfold(sim, broker))
+        sim.within(4 * TIME_TO_REPAIR, "a broker starts on a harmed write-ahead log", unfold(sim, broker))
             .await;
     }
 }
@@ -35,7 +35,7 @@ async fn unfold(sim: &Sim, broker: BrokerId) {
         1 => sim.cut_power(broker),
         _ => sim.terminate(broker),
     }
-    sim.expect(TIME_TO_MEND, "it stops", || !sim.is_up(broker)).await;
+    sim.expect(TIME_TO_REPAIR, "it stops", || !sim.is_up(broker)).await;
     let end = sim.world().checks.ledger.end(partition);
     let batches = sim.batches_on_disk(broker, partition);
     sim.waive_all();

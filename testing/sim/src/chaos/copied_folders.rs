@@ -6,13 +6,13 @@ use shoal_node::quorum::Copies;
 
 use super::settings::keeping_all;
 use super::take_over::keeps_its_promises_again;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{NewTopic, Sim, ms, secs};
 
 pub async fn strike(sim: &Sim) {
     if sim.voters().len() >= 3 && sim.is_sound() {
         let copies = sim.roll(|dice| dice.pick(&[Copies::Moved, Copies::Backups]));
-        sim.within(4 * TIME_TO_MEND, "the cluster goes on from copies", unfold(sim, copies)).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster goes on from copies", unfold(sim, copies)).await;
     }
 }
 

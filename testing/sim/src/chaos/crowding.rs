@@ -2,17 +2,17 @@
 //! so little that they alone could fill no disk. Then clients do fill the disks, and an operator keeps less.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Motion;
+use shoal_metadata::ReassignmentRole;
 use shoal_storage::Limits;
 use tracing::info;
 
 use super::mishaps::Mishap;
 use super::nemesis::Nemesis;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{Dice, NewTopic, Setup, Sim, Task, TopicPartition, ms, secs};
 
 const TOPIC: &str = "bulk";
-/// What each broker stores at first, on average. It is much more than its journal and its reserve take.
+/// What each broker stores at first, on average. It is much more than its WAL and its reserve take.
 const STORED_BYTES: u64 = 3 << 20;
 /// Enough for those two at their largest, and for all that the light producers write.
 const LEAST_ROOM: u64 = 384 << 10;
@@ -145,7 +145,7 @@ async fn first_arrival(sim: &Sim) -> BrokerId {
     loop {
         let image = sim.image();
         let mut replicas = image.partitions().flat_map(|(_, partition)| partition.replicas.iter());
-        if let Some(replica) = replicas.find(|it| it.motion == Motion::Arriving) {
+        if let Some(replica) = replicas.find(|it| it.reassignment_role == ReassignmentRole::Arriving) {
             return replica.broker;
         }
         sim.sleep(ms(5)).await;
@@ -176,6 +176,6 @@ async fn fill_up_and_keep_less(sim: &Sim, dice: &mut Dice, partitions: &[TopicPa
     sim.configure_topic(TOPIC, &[("retention.ms", "1000".to_owned())]).await;
     for partition in partitions {
         let write = async { sim.producer(partition).await.write().await };
-        sim.within(TIME_TO_MEND, &format!("a shorter retention makes room in {partition}"), write).await;
+        sim.within(TIME_TO_REPAIR, &format!("a shorter retention makes room in {partition}"), write).await;
     }
 }

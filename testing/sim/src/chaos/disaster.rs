@@ -9,7 +9,7 @@ use tracing::info;
 
 use super::load::Crowd;
 use super::settings::keeping_all;
-use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::check::{Demands, Survivors, TIME_TO_REPAIR};
 use crate::{Backup, Dice, Drive, NewTopic, Sim, TopicPartition, ms, secs};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,7 +75,7 @@ async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool)
     info!("* a disaster is coming: {kind:?} for {topic:?}");
     sim.world().tally.add("fault: more disks forget than are allowed for", 1);
     let disaster = Disaster { sim, dice, kind, forgets_topic, topic, partitions: Vec::new() };
-    sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
+    sim.within(4 * TIME_TO_REPAIR, "the cluster gets over a disaster", disaster.unfold()).await;
 }
 
 impl Sim {
@@ -85,7 +85,7 @@ impl Sim {
             self.sleep(secs(1)).await;
         }
         self.settle().await;
-        // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
+        // The logs of removed replicas are kept for a while, and files are reported with the next health check.
         self.sleep(secs(8)).await;
     }
 }

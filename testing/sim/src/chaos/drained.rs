@@ -1,6 +1,6 @@
 //! A drained broker is forgotten, and then something starts it again. It is given nothing.
 
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{NewTopic, Sim, ms, secs};
 
 pub async fn strike(sim: &Sim) {
@@ -24,9 +24,9 @@ pub async fn strike(sim: &Sim) {
             sim.sleep(ms(500)).await;
         }
     };
-    sim.within(4 * TIME_TO_MEND, "a broker is drained and forgotten", story).await;
+    sim.within(4 * TIME_TO_REPAIR, "a broker is drained and forgotten", story).await;
     sim.start(broker);
-    sim.expect(TIME_TO_MEND, "it registers again", || sim.image().is_live(broker)).await;
+    sim.expect(TIME_TO_REPAIR, "it registers again", || sim.image().is_live(broker)).await;
     let partitions = staying.len() as i32;
     sim.create_topic(&NewTopic { name: "afterwards".to_owned(), partitions, copies: 3, config: Vec::new() })
         .await;

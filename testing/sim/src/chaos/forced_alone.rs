@@ -1,7 +1,7 @@
 //! Both replicas of a partition go down just after a write. The follower returns, is forced to lead, and serves that write.
 
 use super::settings::keeping_all;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{Sim, ms, secs};
 
 pub async fn strike(sim: &Sim) {
@@ -33,5 +33,5 @@ pub async fn strike(sim: &Sim) {
         sim.heal();
         sim.settle().await;
     };
-    sim.within(4 * TIME_TO_MEND, "a lone follower is forced to lead", story).await;
+    sim.within(4 * TIME_TO_REPAIR, "a lone follower is forced to lead", story).await;
 }

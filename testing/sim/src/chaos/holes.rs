@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_records::Records;
 
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
 use crate::{Backup, Dice, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
@@ -25,7 +25,7 @@ struct Story<'a> {
 
 pub async fn story(sim: Sim) {
     sim.heal();
-    sim.expect(TIME_TO_MEND, "three brokers vote", || sim.voters().len() >= 3).await;
+    sim.expect(TIME_TO_REPAIR, "three brokers vote", || sim.voters().len() >= 3).await;
     sim.sleep(secs(2)).await;
     sim.settle().await;
     let mut dice = sim.dice();
@@ -45,7 +45,8 @@ pub async fn story(sim: Sim) {
     sim.waive(TOPIC);
     let mut story = Story { sim: &sim, dice, partition, replicas, backups: Vec::new() };
     for _ in 0..story.dice.between(1, 3) {
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over records that are given up", story.round()).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over records that are given up", story.round())
+            .await;
     }
 }
 
@@ -107,7 +108,7 @@ impl Story<'_> {
         let half_copied = self.dice.chance(0.5).then(|| self.dice.pick(&self.replicas));
         if let Some(broker) = half_copied {
             sim.wipe(broker, &[Drive::Logs]);
-            sim.delay_jobs(broker, JobKind::Journal, ms(30));
+            sim.delay_jobs(broker, JobKind::Wal, ms(30));
             sim.start(broker);
             while sim.log_of(broker, &self.partition).is_none_or(|log| log.end == 0) {
                 sim.sleep(ms(5)).await;
@@ -133,7 +134,7 @@ impl Story<'_> {
         sim.heal();
     }
 
-    /// Returns once it has been skipped, or mended from a copy that had dropped it.
+    /// Returns once it has been skipped, or repaired from a copy that had dropped it.
     async fn lose_a_record(&mut self) {
         let (sim, partition) = (self.sim, &self.partition);
         let id = sim.world().id_of(partition).expect("it exists");
@@ -168,7 +169,7 @@ impl Story<'_> {
     fn check(&self) {
         let partition = &self.partition;
         let replicas = self.sim.state_of(partition).expect("it exists").replicas;
-        let trusted = replicas.iter().filter(|it| it.standing == Standing::Trusted);
+        let trusted = replicas.iter().filter(|it| it.replica_state == ReplicaState::Trusted);
         let tables = Vec::from_iter(trusted.filter_map(|it| Some((it.broker, self.table_of(it.broker)?))));
         if tables.iter().any(|(_, table)| *table != tables[0].1) {
             broken!(Offsets, "the trusted copies of {partition} give keys different values: {tables:?}");

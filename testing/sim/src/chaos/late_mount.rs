@@ -6,7 +6,7 @@
 use shoal_base::BrokerId;
 
 use super::settings::keeping_all;
-use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::check::{Demands, Survivors, TIME_TO_REPAIR};
 use crate::{Dice, Drive, Sim, TopicPartition, ms, secs};
 
 pub async fn strike(sim: &Sim) {
@@ -14,7 +14,7 @@ pub async fn strike(sim: &Sim) {
     if staying.len() >= 3 && sim.is_sound() {
         sim.world().tally.add("fault: leaders are forced before the logs are mounted", 1);
         let replicas = sim.roll(|dice| dice.several(3, staying));
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over a late mount", unfold(sim, &replicas)).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over a late mount", unfold(sim, &replicas)).await;
     }
 }
 
@@ -45,9 +45,9 @@ async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
             && (sim.belief_of(broker).is_trusted || !sim.voters().contains(&broker))
     };
     let are_back = || everyone.iter().all(is_back) && sim.voters().len() >= 3;
-    sim.expect(TIME_TO_MEND, "the brokers register, and three or more vote", are_back).await;
+    sim.expect(TIME_TO_REPAIR, "the brokers register, and three or more vote", are_back).await;
     sim.terminate(late);
-    sim.expect(TIME_TO_MEND, "it stops", || !sim.is_up(late)).await;
+    sim.expect(TIME_TO_REPAIR, "it stops", || !sim.is_up(late)).await;
     while sim.force_leader(partition).await.is_err() && sim.leader_of(partition).is_none() {
         sim.sleep(ms(500)).await;
     }

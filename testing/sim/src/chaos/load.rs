@@ -8,7 +8,7 @@ use shoal_base::BrokerId;
 use shoal_records::Codec;
 
 use super::rebalances::Seats;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{Bookmark, Dice, NewTopic, Sim, Task, TopicPartition, ms, secs};
 
 pub struct Load {
@@ -62,7 +62,7 @@ impl Load {
         Self { sim: sim.clone(), topics, settings, has_groups, crowd: Rc::default(), opening: None }
     }
 
-    pub fn least_copies(&self) -> i16 {
+    pub fn min_copies(&self) -> i16 {
         self.topics.iter().map(|topic| topic.copies).min().unwrap_or(1)
     }
 
@@ -121,7 +121,7 @@ impl Load {
             seats.come_to_rest(&sim).await;
         }
         if let Some(subscriber) = crowd.subscriber.take() {
-            sim.expect(TIME_TO_MEND, "a fetch session brings the last records", || {
+            sim.expect(TIME_TO_REPAIR, "a fetch session brings the last records", || {
                 !sim.is_running(&subscriber)
             })
             .await;

@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{Backup, Sim, ms};
 
 impl Sim {
@@ -18,7 +18,7 @@ impl Sim {
                     self.sleep(ms(100)).await;
                 }
             }
-            self.expect(TIME_TO_MEND, "one voter is left", || self.voters() == [voter]).await;
+            self.expect(TIME_TO_REPAIR, "one voter is left", || self.voters() == [voter]).await;
             // Its disk says that the change has committed only once it holds another entry.
             self.crash(voter);
             self.start(voter);
@@ -29,11 +29,11 @@ impl Sim {
                     self.sleep(ms(100)).await;
                 }
             }
-            self.expect(TIME_TO_MEND, "the voters are back", || self.voters().len() >= seats).await;
+            self.expect(TIME_TO_REPAIR, "the voters are back", || self.voters().len() >= seats).await;
             backup
         };
         let backup =
-            self.within(TIME_TO_MEND, "the voters shrink to one, and grow again", shrink_and_grow).await;
+            self.within(TIME_TO_REPAIR, "the voters shrink to one, and grow again", shrink_and_grow).await;
         self.settle().await;
         backup
     }

@@ -33,7 +33,7 @@ use tracing::info;
 
 use self::load::Load;
 use self::nemesis::Nemesis;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::dice::micros;
 use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 
@@ -101,7 +101,7 @@ async fn grow_old(sim: &Sim) {
 async fn storm(sim: Sim) {
     info!("{:?}", sim.world().setup);
     let mut load = Load::draw(&sim);
-    let mut nemesis = Nemesis::draw(&sim, load.least_copies());
+    let mut nemesis = Nemesis::draw(&sim, load.min_copies());
     if sim.roll(|dice| dice.chance(0.15)) {
         sim.brokers()
             .into_iter()
@@ -114,13 +114,13 @@ async fn storm(sim: Sim) {
     if sim.roll(|dice| dice.chance(0.1)) {
         grow_old(&sim).await;
     }
-    if sim.brokers().len() >= 3 && load.least_copies() > 1 && sim.roll(|dice| dice.chance(0.06)) {
+    if sim.brokers().len() >= 3 && load.min_copies() > 1 && sim.roll(|dice| dice.chance(0.06)) {
         nemesis.bring_back(sim.copy_disks_as_only_voter(sim.any_broker()).await);
     }
     load.begin();
     // Most storms wait for records to lose. The rest catch the cluster while it is being founded.
     if sim.roll(|dice| dice.chance(0.9)) {
-        sim.within(TIME_TO_MEND, "a new cluster takes a topic", load.has_begun()).await;
+        sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", load.has_begun()).await;
         // Where a disk forgets as well, what only a broker that was given up held is lost.
         if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
             sim.go_unattended().await;
@@ -140,7 +140,8 @@ async fn storm(sim: Sim) {
     } else if sim.roll(|dice| dice.chance(0.12)) {
         absence::endure(&sim).await;
     }
-    sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
+    sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
+        .await;
     load.disperse().await;
     sim.audit().await;
     // What follows seldom strikes just after a write, which only matters with one round.

@@ -20,20 +20,20 @@ pub struct Nemesis {
     lasts: Duration,
     longest_gap: Duration,
     longest_fault: Duration,
-    least_copies: i16,
+    min_copies: i16,
     last_victim: BrokerId,
     backups: Rc<RefCell<Vec<Backup>>>,
 }
 
 impl Nemesis {
-    pub fn draw(sim: &Sim, least_copies: i16) -> Self {
-        Self::draw_among(sim, least_copies, |_| true)
+    pub fn draw(sim: &Sim, min_copies: i16) -> Self {
+        Self::draw_among(sim, min_copies, |_| true)
     }
 
-    pub fn draw_among(sim: &Sim, least_copies: i16, is_allowed: impl Fn(&Mishap) -> bool) -> Self {
+    pub fn draw_among(sim: &Sim, min_copies: i16, is_allowed: impl Fn(&Mishap) -> bool) -> Self {
         let mut dice = sim.dice();
         let usable =
-            MISHAPS.iter().filter(|mishap| is_allowed(mishap) && (least_copies > 1 || !mishap.forgets));
+            MISHAPS.iter().filter(|mishap| is_allowed(mishap) && (min_copies > 1 || !mishap.forgets));
         let deck: Vec<_> = usable.flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight)).collect();
         let repertoire = (0..dice.scale(2, 16)).map(|_| dice.pick(&deck)).collect();
         let deck = LINGERING
@@ -56,7 +56,7 @@ impl Nemesis {
             lasts,
             longest_gap,
             longest_fault,
-            least_copies,
+            min_copies,
             last_victim,
             backups: Rc::default(),
         }
@@ -94,7 +94,7 @@ impl Nemesis {
                     name: mishap.name,
                     victim: self.aim(),
                     lasts,
-                    least_copies: self.least_copies,
+                    min_copies: self.min_copies,
                     backups: Rc::clone(&backups),
                 };
                 blows.borrow_mut().push(sim.spawn(async |_| (mishap.strike)(blow).await));

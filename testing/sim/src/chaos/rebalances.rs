@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::{Bookmark, Dice, Group, Member, Protocol, Sim, Task, TopicPartition, ms, secs};
 
 /// Each seat is taken by one member after another.
@@ -48,7 +48,7 @@ impl Seats {
             taken.sort();
             owned.iter().all(Option::is_some) && taken == all
         };
-        sim.within(TIME_TO_MEND, "the group's members own each partition once", async {
+        sim.within(TIME_TO_REPAIR, "the group's members own each partition once", async {
             while !is_shared_out() {
                 sim.sleep(ms(20)).await;
             }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use shoal_base::BrokerId;
 
 use super::settings::keeping_all;
-use crate::check::TIME_TO_MEND;
+use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
 use crate::{Drive, Sim, ms, secs};
 
@@ -19,7 +19,7 @@ pub async fn strike(sim: &Sim) {
             let copies = dice.pick(&[2, 3]).min(staying.len());
             dice.several(copies, staying)
         });
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over damage in every copy", unfold(sim, &replicas))
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over damage in every copy", unfold(sim, &replicas))
             .await;
     }
 }

@@ -10,7 +10,7 @@ use shoal_base::{BrokerId, mark};
 
 use super::load::Crowd;
 use super::settings::keeping_all;
-use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::check::{Demands, Survivors, TIME_TO_REPAIR};
 use crate::promise::broken;
 use crate::{Cut, Drive, Sim, TopicPartition, ms, secs};
 
@@ -21,9 +21,9 @@ pub async fn strike(sim: &Sim) {
         return;
     }
     if sim.roll(|dice| dice.chance(0.4)) {
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over a restore", restore(sim)).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over a restore", restore(sim)).await;
     } else if let Some(victim) = Some(sim.any_broker()).filter(|&it| sim.may_forget(it)) {
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over a revert", revert(sim, victim)).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over a revert", revert(sim, victim)).await;
     }
 }
 
@@ -72,7 +72,7 @@ async fn revert(sim: &Sim, victim: BrokerId) {
         sim.timeout(secs(1), sim.reassign_at(victim, &partition, Some(&without_holders))).await;
         sim.sleep(dice.up_to(secs(6))).await;
     }
-    sim.mend(&[victim], &holders);
+    sim.repair(&[victim], &holders);
     sim.filter(&holders, &[victim], Cut::Udp);
     sim.sleep(ms(500)).await;
     sim.heal();
@@ -149,7 +149,7 @@ async fn expect_copies_to_agree(sim: &Sim, partition: &TopicPartition) {
     let brokers = || Vec::from_iter(sim.state_of(partition).iter().flat_map(|it| it.brokers()));
     let are_level =
         || brokers().windows(2).all(|it| sim.log_of(it[0], partition) == sim.log_of(it[1], partition));
-    sim.expect(TIME_TO_MEND, "all copies reach as far", are_level).await;
+    sim.expect(TIME_TO_REPAIR, "all copies reach as far", are_level).await;
     let differ =
         |it: &&[BrokerId]| sim.batches_on_disk(it[0], partition) != sim.batches_on_disk(it[1], partition);
     if let Some(pair) = brokers().windows(2).find(differ) {

@@ -9,13 +9,13 @@ use shoal_base::{BrokerId, mark};
 
 use super::load::Crowd;
 use super::settings::keeping_all;
-use crate::check::{Demands, Survivors, TIME_TO_MEND, check_take_over};
+use crate::check::{Demands, Survivors, TIME_TO_REPAIR, check_take_over};
 use crate::promise::broken;
 use crate::{Drive, NewTopic, Sim, ms, secs};
 
 pub async fn strike(sim: &Sim) {
     if sim.voters().len() >= 3 && sim.is_sound() {
-        sim.within(4 * TIME_TO_MEND, "the cluster gets over a lost majority", unfold(sim)).await;
+        sim.within(4 * TIME_TO_REPAIR, "the cluster gets over a lost majority", unfold(sim)).await;
     }
 }
 
@@ -38,9 +38,9 @@ async fn unfold(sim: &Sim) {
         sim.sleep(dice.span(ms(100), secs(3))).await;
     }
     lost.iter().for_each(|&broker| sim.cut_power(broker));
-    sim.mend(&lost, &left);
+    sim.repair(&lost, &left);
     // A broker that has just heard of a controller rightly declines to take over, however old the message was.
-    sim.expect(TIME_TO_MEND, "the lost voters' last messages arrive", || {
+    sim.expect(TIME_TO_REPAIR, "the lost voters' last messages arrive", || {
         !sim.world().has_packets_from(&lost)
     })
     .await;
@@ -87,7 +87,7 @@ async fn unfold(sim: &Sim) {
     for broker in lost {
         sim.start(broker);
         let has_joined = || sim.image_of(broker).is_some_and(|image| take_overs(&image) > 0);
-        sim.expect(TIME_TO_MEND, "a lost voter follows the one that took over", has_joined).await;
+        sim.expect(TIME_TO_REPAIR, "a lost voter follows the one that took over", has_joined).await;
     }
     if are_gone {
         sim.force_leaders_and_settle().await;

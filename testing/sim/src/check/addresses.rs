@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Work};
-use shoal_metadata::{Broker, Duty};
+use shoal_metadata::{Broker, BrokerState};
 use shoal_node::ADDRESS_JOB_LIMIT;
 
 use crate::promise::broken;
@@ -94,7 +94,8 @@ impl World {
                 let other = seen[to.0 as usize];
                 let was_away = other.live_run != by
                     || other.left_at.is_some_and(|at| self.now - at < RECENTLY)
-                    || self.checks.order.newest.duty(to) == Some(Duty::Demoted(Work::Metadata));
+                    || self.checks.order.newest.broker_state(to)
+                        == Some(BrokerState::Demoted(Work::Metadata));
                 let is_dead = self.process(to).map(|process| process.incarnation) != by;
                 let is_former =
                     self.checks.order.newest.floating_ip(ip).is_some_and(|it| it.former_run_of(to).is_some());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Now, Offset, PartitionId};
 use shoal_disk::MemoryDisk;
-use shoal_metadata::{Duty, LogDisk, Standing};
+use shoal_metadata::{BrokerState, LogDisk, ReplicaState};
 use shoal_storage::{Lookup, Store};
 
 use super::order::describe;
@@ -14,14 +14,14 @@ use crate::world::{Drive, World};
 use crate::{Sim, TopicPartition, ms, secs};
 
 /// Longer than any back-off that a run of faults can build up.
-pub const TIME_TO_MEND: Duration = secs(90);
+pub const TIME_TO_REPAIR: Duration = secs(90);
 /// It takes two entries, and nothing holds them back once every voter is trusted and serves.
 const TIME_TO_LIFT_ANCHORS: Duration = secs(2);
 
 impl Sim {
     /// Waits until every broker serves and has the newest metadata, every replica is trusted, and no anchors are left.
     pub async fn settle(&self) {
-        let limit = self.now() + TIME_TO_MEND;
+        let limit = self.now() + TIME_TO_REPAIR;
         let mut whole_since = self.now();
         loop {
             if self.settle_by(limit).await {
@@ -39,7 +39,7 @@ impl Sim {
     }
 
     pub(crate) async fn settle_but_for_anchors(&self) {
-        self.settle_by(self.now() + TIME_TO_MEND).await;
+        self.settle_by(self.now() + TIME_TO_REPAIR).await;
     }
 
     /// Returns whether there was anything to wait for.
@@ -48,7 +48,7 @@ impl Sim {
         loop {
             let Some(flaw) = self.world().flaw() else { return self.now() > began };
             if self.now() > limit {
-                broken!(Progress, "after {TIME_TO_MEND:?} without faults, {flaw}");
+                broken!(Progress, "after {TIME_TO_REPAIR:?} without faults, {flaw}");
             }
             self.sleep(ms(20)).await;
         }
@@ -59,22 +59,27 @@ impl Sim {
         self.settle().await;
         let partitions = self.partitions();
         for partition in &partitions {
-            self.within(TIME_TO_MEND, &format!("{partition} takes a write, and is read to its end"), async {
-                self.producer(partition).await.write().await;
-                let mut consumer = self.consumer(partition);
-                let end = self.world().checks.ledger.end(partition);
-                consumer.read_to(end).await;
-                while consumer.latest_offset().await.is_none() {}
-                let (start, buried) = (consumer.start().await, self.world().checks.ledger.buried(partition));
-                if start < buried {
-                    broken!(Offsets, "{partition} was deleted up to {buried}, and starts at {start}");
-                }
-            })
+            self.within(
+                TIME_TO_REPAIR,
+                &format!("{partition} takes a write, and is read to its end"),
+                async {
+                    self.producer(partition).await.write().await;
+                    let mut consumer = self.consumer(partition);
+                    let end = self.world().checks.ledger.end(partition);
+                    consumer.read_to(end).await;
+                    while consumer.latest_offset().await.is_none() {}
+                    let (start, buried) =
+                        (consumer.start().await, self.world().checks.ledger.buried(partition));
+                    if start < buried {
+                        broken!(Offsets, "{partition} was deleted up to {buried}, and starts at {start}");
+                    }
+                },
+            )
             .await;
         }
         let bookmarks = self.world().checks.bookmarks.all();
         for bookmark in &bookmarks {
-            self.within(TIME_TO_MEND, &format!("{bookmark} is read"), async {
+            self.within(TIME_TO_REPAIR, &format!("{bookmark} is read"), async {
                 while self
                     .committed(&mut self.connect(self.coordinator(bookmark).await), bookmark)
                     .await
@@ -105,19 +110,19 @@ impl World {
         let (image, voters) = (&self.checks.order.newest, self.voters());
         for broker in self.brokers() {
             let Some(process) = self.process(broker) else { return Some(format!("broker {broker} is down")) };
-            let duty = image
+            let broker_state = image
                 .broker(broker)
                 .filter(|it| it.incarnation() == process.incarnation)
-                .map(|it| it.health.duty);
+                .map(|it| it.health.broker_state);
             let applied = process.data.replicas().image().index;
-            if duty != Some(Duty::Serving)
+            if broker_state != Some(BrokerState::Serving)
                 || applied < image.index
                 || process.control.status().controller.is_none()
                 || voters.contains(&broker) && !process.control.is_trusted()
             {
                 let status = process.control.status();
                 return Some(format!(
-                    "broker {broker} is {duty:?}, at index {applied} of {}, with {status:?}",
+                    "broker {broker} is {broker_state:?}, at index {applied} of {}, with {status:?}",
                     image.index
                 ));
             }
@@ -126,7 +131,8 @@ impl World {
             return Some(format!("the name {name} is still held for {:?}", hold.awaited(image)));
         }
         image.partitions().find_map(|(id, partition)| {
-            let whole = partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
+            let whole =
+                partition.replicas.iter().all(|replica| replica.replica_state == ReplicaState::Trusted);
             let well = whole && partition.leader.is_some() && !partition.is_moving();
             (!well).then(|| format!("partition {id} is in {}", describe(partition)))
         })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
-use shoal_metadata::{Partition, Standing};
+use shoal_metadata::{Partition, ReplicaState};
 
 use super::liveness::NEW_LEADER_WITHIN;
 use super::order::describe;
@@ -72,7 +72,7 @@ impl World {
     }
 
     fn sound_replicas(&self, partition: &Partition) -> usize {
-        let trusted = partition.replicas.iter().filter(|it| it.standing == Standing::Trusted);
+        let trusted = partition.replicas.iter().filter(|it| it.replica_state == ReplicaState::Trusted);
         trusted.filter(|it| self.could_serve(it.broker) && self.is_registered(it.broker)).count()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Date, Offset, PartitionId};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 
 use crate::promise::broken;
 use crate::world::World;
@@ -31,13 +31,15 @@ impl World {
                 let judged = state
                     .replicas
                     .iter()
-                    .filter(|it| it.standing == Standing::Trusted || !self.checks.may_have_lost);
+                    .filter(|it| it.replica_state == ReplicaState::Trusted || !self.checks.may_have_lost);
                 let highest = judged.filter_map(|it| log(it.broker)).map(|log| log.start()).max();
                 let purged = state.brokers().filter_map(log).map(|log| log.purged()).max();
                 self.checks.ledger.note_purged(&partition, purged.unwrap_or(0));
                 self.checks.ledger.check_start(&partition, highest.unwrap_or(0));
                 let gone = self.checks.ledger.gone(&partition);
-                for replica in state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted) {
+                for replica in
+                    state.replicas.iter().filter(|replica| replica.replica_state == ReplicaState::Trusted)
+                {
                     let broker = replica.broker;
                     if let Some((start, _)) = self.start_at(broker, id).filter(|&(start, _)| start < gone) {
                         broken!(
@@ -71,7 +73,7 @@ impl World {
 
 impl Sim {
     /// Most clocks were behind together, and then parted. Brokers rightly keep that date until most agree again.
-    fn mend_a_lost_date(&self) -> bool {
+    fn repair_a_lost_date(&self) -> bool {
         let is_wrong = |broker: &BrokerId| self.world().machine(*broker).clock.wall_error_ms != 0;
         let wrong = Vec::from_iter(self.brokers().into_iter().filter(is_wrong));
         let is_lost = {
@@ -104,7 +106,7 @@ impl Sim {
             };
             let (mut known, mut since) = (short_retention(), began);
             while let Some(retention) = short_retention() {
-                if known.replace(retention) != Some(retention) || self.mend_a_lost_date() {
+                if known.replace(retention) != Some(retention) || self.repair_a_lost_date() {
                     since = self.now();
                 }
                 let Some(broker) = holders.iter().copied().find(holds_any) else {

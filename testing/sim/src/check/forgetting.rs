@@ -2,7 +2,7 @@
 //! defines it. In a storm any two may come to be all that hold a write. `chaos::absence` lets more forget.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 
 use crate::Sim;
 use crate::world::World;
@@ -14,7 +14,7 @@ impl Sim {
         let image = &world.checks.order.newest;
         let others_remember = image.brokers().count() == world.setup.brokers
             && world.voters().len() >= 3
-            && image.partitions().all(|(_, partition)| partition.least_in_sync() > 1);
+            && image.partitions().all(|(_, partition)| partition.lowest_min_isr() > 1);
         others_remember
             && !world.checks.is_unattended
             && world.checks.forgetful.is_none_or(|last| last == broker || world.has_recovered(last))
@@ -25,11 +25,11 @@ impl World {
     fn has_recovered(&self, broker: BrokerId) -> bool {
         let Some(process) = self.process(broker) else { return false };
         let image = &self.checks.order.newest;
-        let standings =
-            image.partitions().filter_map(|(_, partition)| Some(partition.replica(broker)?.standing));
+        let replica_states =
+            image.partitions().filter_map(|(_, partition)| Some(partition.replica(broker)?.replica_state));
         self.machine(broker).devices.iter().all(|device| !device.rotten)
             && image.is_current(broker, process.incarnation)
-            && standings.into_iter().all(|standing| standing != Standing::Suspect)
+            && replica_states.into_iter().all(|replica_state| replica_state != ReplicaState::Suspect)
             && (process.control.is_trusted() || !self.voters().contains(&broker))
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Duty, LogDisk, Partition, Replica, Standing};
+use shoal_metadata::{BrokerState, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
@@ -115,8 +115,9 @@ impl World {
 
     fn note_silent_voters(&mut self) {
         let (image, now) = (&self.checks.order.newest, self.now);
-        let fenced =
-            Vec::from_iter(self.voters().into_iter().filter(|&it| image.duty(it) == Some(Duty::Fenced)));
+        let fenced = Vec::from_iter(
+            self.voters().into_iter().filter(|&it| image.broker_state(it) == Some(BrokerState::Fenced)),
+        );
         let wait =
             image.settings().given.get("silent.voter.wait.ms").and_then(|text| text.parse().ok()).map(ms);
         let liveness = &mut self.checks.liveness;
@@ -222,7 +223,7 @@ impl World {
     fn must_stay(&self, leader: BrokerId, partition: &Partition) -> bool {
         let followers =
             Vec::from_iter(partition.replicas.iter().filter(|it| it.broker != leader && it.is_in_sync()));
-        matches!(followers[..], [only] if only.standing == Standing::Suspect)
+        matches!(followers[..], [only] if only.replica_state == ReplicaState::Suspect)
             && self.is_registered(leader)
             && self.is_useless(leader)
     }
@@ -233,7 +234,7 @@ impl World {
         let machine = self.machine(broker);
         let is_behind =
             |process: &crate::world::Process| process.control.image().index < self.checks.order.newest.index;
-        machine.device(Drive::Logs).delays[JobKind::Journal as usize] >= secs(1)
+        machine.device(Drive::Logs).delays[JobKind::Wal as usize] >= secs(1)
             || JobKind::ALL.iter().any(|&kind| machine.has_hung_job(kind))
             || machine.metadata_lag > NEW_LEADER_WITHIN && self.process(broker).is_some_and(is_behind)
     }
@@ -278,15 +279,16 @@ impl World {
         let have_all_forgotten = members().all(|it| {
             self.checks.ever_forgetful.contains(&it.broker) && logs(it).map(|log| log.end()) < committed
         });
-        steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
-            || !have_all_forgotten
-                && partition
-                    .holders()
-                    .all(|it| self.could_serve(it) && Some(it) != partition.leader || self.is_excused(it))
-                && (witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
+        steady().any(|replica| {
+            replica.replica_state == ReplicaState::Trusted && self.is_registered(replica.broker)
+        }) || !have_all_forgotten
+            && partition
+                .holders()
+                .all(|it| self.could_serve(it) && Some(it) != partition.leader || self.is_excused(it))
+            && (witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
                     // A leader that is up makes way only for two.
                     && (witnesses().count() >= 2 || partition.leader.is_none())
-                    || (members().count() == partition.in_sync().count() && needs_no_override))
+                || (members().count() == partition.in_sync().count() && needs_no_override))
     }
 
     /// The metadata's word that a disk is missing excuses a wait only if a fault bears it out, and only while it is so.

@@ -28,7 +28,7 @@ mod synced;
 
 use std::collections::BTreeSet;
 
-pub(crate) use audit::TIME_TO_MEND;
+pub(crate) use audit::TIME_TO_REPAIR;
 pub(crate) use commands::note_command;
 pub(crate) use evictions::Reach;
 pub(crate) use fairness::{Shares, Wait, check_debts};

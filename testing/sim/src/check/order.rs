@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, Standing};
+use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, ReplicaState};
 use tracing::info;
 
 use super::room::check_moves;
@@ -149,7 +149,7 @@ fn narrate(before: &Image, after: &Image) {
             after.index,
             broker.id(),
             broker.ordinal,
-            broker.health.duty
+            broker.health.broker_state
         );
     }
     for (id, partition) in
@@ -162,14 +162,15 @@ fn narrate(before: &Image, after: &Image) {
 
 pub fn describe(partition: &Partition) -> String {
     let replicas = partition.replicas.iter().map(|replica| {
-        let standing = match replica.standing {
+        let replica_state = match replica.replica_state {
             _ if partition.leader == Some(replica.broker) => "leads",
-            Standing::Trusted => "trusted",
-            Standing::Suspect => "suspect",
-            Standing::Behind => "behind",
+            ReplicaState::Trusted => "trusted",
+            ReplicaState::Suspect => "suspect",
+            ReplicaState::Behind => "behind",
         };
-        let motion = if partition.is_moving() { format!(" {:?}", replica.motion) } else { String::new() };
-        format!("b{} {standing}{motion}", replica.broker)
+        let reassignment_role =
+            if partition.is_moving() { format!(" {:?}", replica.reassignment_role) } else { String::new() };
+        format!("b{} {replica_state}{reassignment_role}", replica.broker)
     });
     format!("epoch {} v{}: {}", partition.epoch, partition.version, replicas.collect::<Vec<_>>().join(", "))
 }

@@ -1,7 +1,7 @@
 //! Liveness beyond a new leader: while some brokers stay down, the rest do all that they safely can.
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Partition, Standing};
+use shoal_metadata::{Partition, ReplicaState};
 use shoal_storage::Log;
 
 use super::liveness::NEW_LEADER_WITHIN;
@@ -47,7 +47,7 @@ impl World {
     /// The sum of the log ends of those that are short of their leader's.
     fn held_by_suspects_that_lag(&self) -> Offset {
         let suspects = self.checks.order.newest.partitions().flat_map(|(id, partition)| {
-            let suspects = partition.replicas.iter().filter(|it| it.standing == Standing::Suspect);
+            let suspects = partition.replicas.iter().filter(|it| it.replica_state == ReplicaState::Suspect);
             suspects.filter_map(move |it| Some((self.log(it.broker, id)?, self.log(partition.leader?, id)?)))
         });
         suspects
@@ -80,16 +80,17 @@ impl World {
     fn lack_of(&self, id: PartitionId, partition: &Partition, known_end: Offset) -> Option<String> {
         let runs = |broker: &BrokerId| self.process(*broker).is_some();
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(runs);
-        let is_trusted =
-            |it: &BrokerId| partition.replica(*it).is_some_and(|it| it.standing == Standing::Trusted);
+        let is_trusted = |it: &BrokerId| {
+            partition.replica(*it).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
+        };
         let lacks_a_witness = up.len() < 2 && !down.is_empty() && !up.iter().any(is_trusted);
-        if up.len() < partition.least_in_sync() || lacks_a_witness {
+        if up.len() < partition.lowest_min_isr() || lacks_a_witness {
             return None;
         }
         let Some(leader) = partition.leader.filter(runs) else {
             return Some("has no leader".to_owned());
         };
-        if partition.replicas.iter().any(|it| runs(&it.broker) && it.standing == Standing::Suspect) {
+        if partition.replicas.iter().any(|it| runs(&it.broker) && it.replica_state == ReplicaState::Suspect) {
             return Some("has a member that nobody has vouched for".to_owned());
         }
         if !down.is_empty() {

@@ -3,7 +3,7 @@
 //! A client would notice a breach only if that very replica were elected next, which takes far more seeds.
 
 use shoal_base::LeaderEpoch;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Generation;
 
 use crate::TopicPartition;
@@ -20,8 +20,10 @@ impl World {
                 continue;
             };
             for (id, log) in process.data.replicas().logs() {
-                let standing = image.partition(id).and_then(|it| it.replica(broker)).map(|it| it.standing);
-                let Some(topic) = image.topic(id.topic).filter(|_| standing == Some(Standing::Trusted))
+                let replica_state =
+                    image.partition(id).and_then(|it| it.replica(broker)).map(|it| it.replica_state);
+                let Some(topic) =
+                    image.topic(id.topic).filter(|_| replica_state == Some(ReplicaState::Trusted))
                 else {
                     continue;
                 };
@@ -43,7 +45,7 @@ impl World {
                         "broker {broker} is trusted with {partition} up to {has}, but clients know of {needs}"
                     );
                 }
-                let pinned = image.lineage(id).and_then(|it| it.pin).map_or(0, |(_, end)| end);
+                let pinned = image.election_history(id).and_then(|it| it.pin).map_or(0, |(_, end)| end);
                 let sure = process.data.replicas().paired(id).map(|end| end.max(log.committed()).max(pinned));
                 if let Some(sure) = sure.filter(|&sure| sure < needs) {
                     broken!(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Now};
-use shoal_metadata::{Image, Motion, Partition, Standing};
+use shoal_metadata::{Image, Partition, ReassignmentRole, ReplicaState};
 use shoal_storage::Store;
 
 use super::audit;
@@ -21,8 +21,9 @@ pub(super) fn check_moves(earlier: &Image, later: &Image) {
     }
     for (id, before) in earlier.partitions() {
         let Some(after) = later.partition(id).filter(|&after| after != before) else { continue };
-        let is_new =
-            |it: &Partition, broker| it.replica(broker).is_none_or(|it| it.motion == Motion::Arriving);
+        let is_new = |it: &Partition, broker| {
+            it.replica(broker).is_none_or(|it| it.reassignment_role == ReassignmentRole::Arriving)
+        };
         let dropped = before.in_sync().find(|&it| !is_new(before, it) && after.replica(it).is_none());
         let is_unchanged = |broker| earlier.broker(broker) == later.broker(broker);
         let empty = after.replicas.iter().find(|it| {
@@ -93,12 +94,12 @@ impl Sim {
             let mut store = Store::recover_with(&disk, world.setup.storage).ok()?;
             let next = audit::read(&mut store, &disk, id, ours.end, theirs.end)?.first()?.len();
             let device = world.machine(broker).device(Drive::Logs);
-            // A batch goes into the journal and into a segment, so one can be too large for a disk that is not yet full.
+            // A batch goes into the WAL and into a segment, so one can be too large for a disk that is not yet full.
             let needed = device.disk.used_bytes() + world.setup.storage.margin() + 2 * next as u64;
             let is_small = world.is_full(broker) || device.size.is_some_and(|size| size < needed);
             Some(is_small && !world.process(broker)?.data.replicas().store().can_store(next))
         };
-        let mut suspects = state.replicas.iter().filter(|it| it.standing == Standing::Suspect);
+        let mut suspects = state.replicas.iter().filter(|it| it.replica_state == ReplicaState::Suspect);
         suspects.any(|it| is_short(it.broker) == Some(true))
     }
 

@@ -117,7 +117,7 @@ impl Survivors {
         };
         if is_left() {
             sim.expect(REMOVED_WITHIN, "the logs of removed replicas go", || !is_left()).await;
-            // Files are reported with the next checkup.
+            // Files are reported with the next health check.
             sim.sleep(secs(2)).await;
         }
     }

@@ -4,7 +4,7 @@
 //! A replica that acknowledges too early loses nothing unless every copy loses power within that moment. So this
 //! check cuts the power of a copy of each disk, just as a client hears that its write is safe.
 
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_storage::Store;
 
 use crate::promise::broken;
@@ -30,7 +30,7 @@ impl World {
         let entries = self.checks.ledger.entries(partition).filter(|_| self.checks.ever_forgetful.is_empty());
         let acknowledged =
             entries.filter(|(_, it)| it.acknowledged.is_some()).map(|(at, _)| at + 1).max().unwrap_or(0);
-        let trusted = state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+        let trusted = state.replicas.iter().filter(|replica| replica.replica_state == ReplicaState::Trusted);
         for broker in trusted.map(|replica| replica.broker) {
             let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
             let device = self.machine(broker).device(Drive::Logs);

@@ -11,7 +11,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 };
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use shoal_base::{Batch, BrokerId, Offset};
-use shoal_metadata::{Partition, Standing};
+use shoal_metadata::{Partition, ReplicaState};
 use tracing::debug;
 
 use super::routing::Route;
@@ -324,7 +324,7 @@ impl Consumer {
     fn check_follower(&self, broker: BrokerId, state: &Partition, known: Offset, answer: &PartitionData) {
         let (partition, world) = (&self.partition, &mut *self.sim.world());
         if answer.records.as_ref().is_some_and(|records| !records.is_empty()) {
-            if state.replica(broker).is_none_or(|it| it.standing != Standing::Trusted) {
+            if state.replica(broker).is_none_or(|it| it.replica_state != ReplicaState::Trusted) {
                 broken!(Durability, "broker {broker} serves {partition}, and knows that it is not trusted");
             }
             world.tally.add("clients: fetches that a follower served", 1);

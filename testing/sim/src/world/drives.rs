@@ -24,14 +24,14 @@ impl Drive {
 /// The kinds of job that a broker gives to its disks. Each has threads of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
-    Journal,
+    Wal,
     Segments,
     Reads,
     Metadata,
 }
 
 impl JobKind {
-    pub const ALL: &[Self] = &[Self::Journal, Self::Segments, Self::Reads, Self::Metadata];
+    pub const ALL: &[Self] = &[Self::Wal, Self::Segments, Self::Reads, Self::Metadata];
 
     pub fn drive(self) -> Drive {
         if self == Self::Metadata { Drive::Metadata } else { Drive::Logs }
@@ -91,7 +91,7 @@ impl Work {
         match self {
             Self::Metadata(_) => JobKind::Metadata,
             Self::Logs(job) => match job.lane() {
-                Lane::Journal => JobKind::Journal,
+                Lane::Wal => JobKind::Wal,
                 Lane::Background | Lane::Transfer => JobKind::Segments,
                 Lane::Read => JobKind::Reads,
             },
@@ -106,7 +106,7 @@ impl Work {
         match (self, earlier) {
             (Self::Metadata(_), Self::Metadata(_)) => true,
             (Self::Logs(this), Self::Logs(earlier)) => {
-                this.lane() == earlier.lane() && matches!(this.lane(), Lane::Journal | Lane::Background)
+                this.lane() == earlier.lane() && matches!(this.lane(), Lane::Wal | Lane::Background)
             }
             _ => false,
         }
@@ -167,7 +167,7 @@ impl World {
             Work::Metadata(job) => self.tell_control(broker, ControlInput::Disk(job.run(&disk))),
             Work::Logs(job) => {
                 let kind = match job.lane() {
-                    Lane::Journal => "storage: journal jobs",
+                    Lane::Wal => "storage: WAL jobs",
                     Lane::Background => "storage: background jobs",
                     Lane::Read => "storage: cold reads",
                     Lane::Transfer => "storage: jobs of transfers",

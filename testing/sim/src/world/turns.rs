@@ -229,7 +229,7 @@ impl World {
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
                         (FromData::Admin(_, admin, _), _) => note_command(admin),
-                        (FromData::Checkup(_, load), Some(process)) => {
+                        (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
                             process.clients.scheduler.report(load)
                         }

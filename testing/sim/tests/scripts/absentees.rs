@@ -1,7 +1,7 @@
 //! Restarted replicas wait for an absent one, and what makes that wait rare.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, Sim, TopicPartition, secs};
 
 use crate::cast::*;
@@ -108,7 +108,7 @@ fn a_disk_that_lacks_only_the_last_write_is_no_heir_however_often_it_starts() {
             sim.crash(A);
             sim.start(A);
             expect_wait_for(sim, &partition, B).await;
-            assert_eq!(standing(sim, &partition, A), Standing::Suspect);
+            assert_eq!(replica_state(sim, &partition, A), ReplicaState::Suspect);
         });
     }
 }
@@ -124,7 +124,7 @@ fn reboots_in_turn_need_no_operator_beside_a_machine_that_is_down() {
             sim.start(broker);
             sim.within(FAILOVER, "writes resume", producer.write()).await;
             sim.expect(FAILOVER, "it is vouched for", || {
-                standing(sim, &partition, broker) == Standing::Trusted
+                replica_state(sim, &partition, broker) == ReplicaState::Trusted
             })
             .await;
         }

@@ -116,7 +116,7 @@ fn a_leader_that_is_left_alone_with_a_write_under_way_says_where_its_epoch_ends(
 fn so_does_a_successor_that_is_alone_of_the_epoch_before() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
-        sim.delay_jobs(A, JobKind::Journal, secs(1));
+        sim.delay_jobs(A, JobKind::Wal, secs(1));
         producer.enqueue(1).await;
         producer.work_for(ms(50)).await;
         sim.crash(A);

@@ -1,7 +1,7 @@
 //! What runs out: the memory for producers, and the room on every disk.
 
 use kafka_protocol::ResponseError;
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 use shoal_sim::{Drive, JobKind, Setup, Sim, Trouble, ms, script, secs};
 
 use crate::cast::*;
@@ -16,14 +16,14 @@ fn the_retry_of_an_evicted_producer_is_refused_and_that_of_a_steady_one_recognis
         }
         // Both writes are committed, but their producers never hear so.
         let mut brief = sim.producer(&partition).await;
-        sim.delay_jobs(B, JobKind::Journal, ms(10));
+        sim.delay_jobs(B, JobKind::Wal, ms(10));
         for producer in [&mut steady, &mut brief] {
             producer.request_timeout = ms(5);
             assert!(producer.try_write_at(A).await.is_err());
             producer.request_timeout = FAILOVER;
             sim.sleep(ms(100)).await;
         }
-        sim.delay_jobs(B, JobKind::Journal, ms(0));
+        sim.delay_jobs(B, JobKind::Wal, ms(0));
         sim.consumer(&partition).read_to(23).await;
         for _ in 0..100 {
             sim.producer(&partition).await.write().await;
@@ -72,8 +72,9 @@ fn a_cluster_that_restarts_again_and_again_on_full_disks_recovers_once_a_topic_i
             blackout(sim);
             fill_every_disk(sim);
             everyone.iter().for_each(|&broker| sim.start(broker));
-            let is_full =
-                |broker| sim.image_of(broker)?.broker(broker).map(|it| it.health.duty == Duty::Full);
+            let is_full = |broker| {
+                sim.image_of(broker)?.broker(broker).map(|it| it.health.broker_state == BrokerState::Full)
+            };
             let all_are_full = || everyone.iter().all(|&broker| is_full(broker) == Some(true));
             sim.expect(FAILOVER, "all register, and say that they are full", all_are_full).await;
             sim.sleep(secs(1)).await;

@@ -63,7 +63,7 @@ fn elections_do_not_put_off_a_rebuild() {
             sim.pause(controller);
             sim.isolate(&[controller]);
             sim.sleep(ms(180)).await;
-            sim.mend(&[controller], &sim.brokers());
+            sim.repair(&[controller], &sim.brokers());
             pause(sim, controller, ms(1320)).await;
         }
         assert!(elections(sim) > 5);

@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Image, Standing};
+use shoal_metadata::{Image, ReplicaState};
 pub use shoal_sim::Way;
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
@@ -85,14 +85,15 @@ pub async fn committed_unbeknown(
     offset
 }
 
-pub fn standing(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Standing {
-    sim.state_of(partition).unwrap().replica(broker).unwrap().standing
+pub fn replica_state(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> ReplicaState {
+    sim.state_of(partition).unwrap().replica(broker).unwrap().replica_state
 }
 
 /// Kills a follower, and waits until writes no longer wait for it.
 pub async fn drop_follower(sim: &Sim, partition: &TopicPartition, follower: BrokerId) {
     sim.crash(follower);
-    sim.expect(FAILOVER, "it is dropped", || standing(sim, partition, follower) == Standing::Behind).await;
+    sim.expect(FAILOVER, "it is dropped", || replica_state(sim, partition, follower) == ReplicaState::Behind)
+        .await;
     sim.sleep(ms(100)).await;
 }
 

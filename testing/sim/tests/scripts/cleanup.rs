@@ -11,9 +11,9 @@ fn a_replica_built_after_a_deletion_recognises_the_retry_of_a_deleted_batch() {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         // The write is committed and read, but its producer never hears so.
         producer.request_timeout = ms(5);
-        sim.delay_jobs(B, JobKind::Journal, ms(10));
+        sim.delay_jobs(B, JobKind::Wal, ms(10));
         assert!(producer.try_write_at(A).await.is_err());
-        sim.delay_jobs(B, JobKind::Journal, ms(0));
+        sim.delay_jobs(B, JobKind::Wal, ms(0));
         sim.consumer(&partition).read_to(2).await;
         sim.delete_records(A, &partition, 2).await.unwrap();
 
@@ -44,14 +44,14 @@ fn a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written() {
         // A hears of the deletion, and then meets a leader that has not.
         let leader = sim.leader_of(&partition).unwrap();
         let knows = |broker| !sim.image_of(broker).unwrap().topic_named("t").unwrap().floors.is_empty();
-        // Its echo is already on its way when its metadata begins to be late.
+        // Its read index is already on its way when its metadata begins to be late.
         sim.delay_metadata(leader, ms(150));
         sim.spawn(async move |sim| {
             sim.sleep(ms(100)).await;
             sim.delay_metadata(leader, secs(10));
         });
         assert!(sim.delete_records(leader, &partition, 2).await.is_err(), "the answer is late too");
-        sim.mend(&[A], &[B, C]);
+        sim.repair(&[A], &[B, C]);
         sim.sleep(secs(5)).await;
         assert!(knows(A) && !knows(leader));
 
@@ -130,7 +130,7 @@ fn but_not_before_its_leader_has_been_read() {
             sim.records_on_disk(B, &partition) > 0,
             "a copy was emptied although its leader cannot be read"
         );
-        // Nor may the leader be mended with the other's holes.
+        // Nor may the leader be repaired with the other's holes.
         sim.sleep(secs(30)).await;
         sim.stop_failing_reads(A);
         sim.settle().await;
@@ -186,7 +186,7 @@ fn half_a_copy_of_a_compacted_log_is_replaced_although_it_need_not_be_cut() {
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
         let (partition, backup) = compacted_beyond_a_backup(sim).await;
         sim.wipe(B, &[Drive::Logs]);
-        sim.delay_jobs(B, JobKind::Journal, ms(20));
+        sim.delay_jobs(B, JobKind::Wal, ms(20));
         sim.start(B);
         let end = || sim.log_of(B, &partition).map_or(0, |log| log.end);
         sim.expect(FAILOVER, "B has begun to copy", || end() > 0).await;

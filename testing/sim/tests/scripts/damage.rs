@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_base::{Batch, BrokerId, Offset};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
@@ -37,22 +37,22 @@ async fn await_finding(sim: &Sim, partition: &TopicPartition, broker: BrokerId) 
     sim.expect(FOUND, "the damage is found", || !sim.damage_of(broker, partition).is_empty()).await;
 }
 
-async fn await_mending(sim: &Sim, partition: &TopicPartition, brokers: &[BrokerId]) {
+async fn await_repairing(sim: &Sim, partition: &TopicPartition, brokers: &[BrokerId]) {
     let is_well = |&it: &BrokerId| {
-        sim.damage_of(it, partition).is_empty() && standing(sim, partition, it) == Standing::Trusted
+        sim.damage_of(it, partition).is_empty() && replica_state(sim, partition, it) == ReplicaState::Trusted
     };
     sim.expect(FAILOVER, "all are mended and trusted", || brokers.iter().all(is_well)).await;
 }
 
 #[test]
-fn copies_that_are_all_damaged_in_different_records_mend_each_other() {
+fn copies_that_are_all_damaged_in_different_records_repair_each_other() {
     for replicas in [&[A, B][..], &[A, B, C]] {
         apart(async move |sim| {
             let (partition, mut producer) = on_disk(sim, replicas).await;
             replicas.iter().zip([100, 1000, 2000]).for_each(|(&broker, byte)| flip(sim, broker, byte));
             await_finding(sim, &partition, A).await;
             sim.sleep(FOUND).await;
-            await_mending(sim, &partition, replicas).await;
+            await_repairing(sim, &partition, replicas).await;
             producer.write().await;
         });
     }
@@ -67,7 +67,7 @@ fn reads_that_fail_for_a_moment_on_every_disk_cost_nothing() {
             await_finding(sim, &partition, A).await;
             sim.sleep(secs(2)).await;
             sim.heal();
-            await_mending(sim, &partition, &[A, B, C]).await;
+            await_repairing(sim, &partition, &[A, B, C]).await;
         });
     }
 }
@@ -83,7 +83,7 @@ fn a_passing_error_raises_no_alarm_while_it_cannot_be_tested_again() {
         sim.stop_failing_reads(A);
         sim.sleep(FOR_GOOD).await;
         sim.heal();
-        await_mending(sim, &partition, &[A]).await;
+        await_repairing(sim, &partition, &[A]).await;
         assert_eq!(sim.image().losses().raised, 0);
     });
 }
@@ -94,7 +94,7 @@ fn a_file_that_its_file_system_calls_corrupt_is_replaced() {
         let (partition, _) = on_disk(sim, &[A, B, C]).await;
         sim.fail_reads(A, EUCLEAN);
         await_finding(sim, &partition, A).await;
-        await_mending(sim, &partition, &[A, B, C]).await;
+        await_repairing(sim, &partition, &[A, B, C]).await;
     });
 }
 
@@ -108,19 +108,19 @@ fn a_failed_read_does_not_cost_the_only_sound_copy() {
         sim.sleep(secs(2)).await;
         sim.heal();
         sim.sleep(FOUND).await;
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
     });
 }
 
 #[test]
-fn a_damaged_copy_is_mended_while_the_third_is_down_and_can_then_lead() {
+fn a_damaged_copy_is_repaired_while_the_third_is_down_and_can_then_lead() {
     apart(async |sim| {
         let (partition, mut producer) = on_disk(sim, &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         flip(sim, B, 1000);
         await_finding(sim, &partition, B).await;
         sim.sleep(secs(1)).await;
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
         sim.crash(A);
         sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
         sim.start(C);
@@ -130,7 +130,7 @@ fn a_damaged_copy_is_mended_while_the_third_is_down_and_can_then_lead() {
 
 /// No alarm is raised either, since the copy that is down may have the record.
 #[test]
-fn a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vouches_for_it() {
+fn a_damaged_copy_takes_writes_while_only_the_third_could_repair_it_and_nobody_vouches_for_it() {
     apart(async |sim| {
         let (partition, mut producer) = on_disk(sim, &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
@@ -144,13 +144,13 @@ fn a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vou
         for written in 1..=20 {
             sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
             assert_eq!(sim.log_of(suspect, &partition).unwrap().end, before + written);
-            let stays_suspect = || standing(sim, &partition, suspect) == Standing::Suspect;
+            let stays_suspect = || replica_state(sim, &partition, suspect) == ReplicaState::Suspect;
             sim.expect_throughout(secs(1), "nobody vouches for it", stays_suspect).await;
         }
         let reported = sim.image().broker(suspect).unwrap().unreadable.clone();
         assert_eq!((reported.copies, reported.caught_up.len()), (1, 1));
         sim.start(C);
-        await_mending(sim, &partition, &[A, B, C]).await;
+        await_repairing(sim, &partition, &[A, B, C]).await;
     });
 }
 
@@ -165,10 +165,10 @@ fn a_record_that_no_copy_can_read_raises_one_alarm() {
             sim.expect(FOUND, "there is an alarm", || alarms() > 0).await;
             sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
             sim.expect_throughout(FOR_GOOD, "there is no other", || alarms() == 1).await;
-            assert!(replicas.iter().all(|&it| standing(sim, &partition, it) == Standing::Trusted));
+            assert!(replicas.iter().all(|&it| replica_state(sim, &partition, it) == ReplicaState::Trusted));
             // The audit reads everything.
             replicas.iter().filter(|&&it| it == A).for_each(|&broker| flip(sim, broker, 1000));
-            await_mending(sim, &partition, replicas).await;
+            await_repairing(sim, &partition, replicas).await;
         });
     }
 }
@@ -194,7 +194,7 @@ fn a_copy_that_finds_damage_only_after_the_others_have_purged_is_set_aside_and_f
         let files = || sim.image().broker(B).unwrap().set_aside.unconfirmed_files;
         sim.expect(FOUND, "it is set aside", || files() == 1).await;
         sim.settle().await;
-        await_mending(sim, &partition, &[A, B, C]).await;
+        await_repairing(sim, &partition, &[A, B, C]).await;
         assert!(is_purged(B));
     });
 }
@@ -269,10 +269,10 @@ fn a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back() {
     });
 }
 
-/// All that is damaged on any of the brokers, once they have had time to find and to mend.
+/// All that is damaged on any of the brokers, once they have had time to find and to repair.
 async fn what_stays_damaged(sim: &Sim, partition: &TopicPartition, brokers: &[BrokerId]) -> Vec<i64> {
     sim.sleep(FOUND).await;
-    assert!(brokers.iter().all(|&it| standing(sim, partition, it) == Standing::Trusted));
+    assert!(brokers.iter().all(|&it| replica_state(sim, partition, it) == ReplicaState::Trusted));
     let offsets: BTreeSet<_> =
         brokers.iter().flat_map(|&it| sim.damage_of(it, partition)).flatten().collect();
     assert_eq!(sim.image().losses().raised, 1);
@@ -281,7 +281,7 @@ async fn what_stays_damaged(sim: &Sim, partition: &TopicPartition, brokers: &[Br
 }
 
 #[test]
-fn a_record_that_is_lost_does_not_keep_others_in_its_segment_from_being_mended() {
+fn a_record_that_is_lost_does_not_keep_others_in_its_segment_from_being_repaired() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B, C]).await;
         sim.allow_alarms();
@@ -303,7 +303,7 @@ fn a_copy_that_has_lost_a_segment_gets_all_of_it_that_the_other_can_read() {
             await_finding(sim, &partition, other).await;
             sim.sleep(secs(1)).await;
             sim.truncate_file(emptied, Drive::Logs, &segment_with(sim, emptied, 1000), 0);
-            sim.mend(&[A], &[B]);
+            sim.repair(&[A], &[B]);
             assert_eq!(what_stays_damaged(sim, &partition, &[A, B]).await.len(), 1);
         });
     }
@@ -334,11 +334,11 @@ fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_
             sim.flip_bit(A, Drive::Logs, &name, 8 * if is_the_last { size - 1 } else { 1000 });
             sim.start(B);
             await_alarm(sim).await;
-            let waits = || standing(sim, &partition, B) != Standing::Trusted;
+            let waits = || replica_state(sim, &partition, B) != ReplicaState::Trusted;
             sim.expect_throughout(FOR_GOOD, "no record is given up unasked", waits).await;
             assert_eq!(give_up(sim, &partition, A).await, 1);
             sim.within(FAILOVER, "a copy is built past a lost record", producer.write()).await;
-            await_mending(sim, &partition, &[A, B]).await;
+            await_repairing(sim, &partition, &[A, B]).await;
             assert!(sim.files(A, Drive::Logs).iter().any(|(name, _)| name.ends_with(".damaged")));
             assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, &partition)), [101; 2]);
         });
@@ -408,14 +408,14 @@ fn a_damaged_leader_that_has_yielded_in_vain_raises_an_alarm_and_can_be_overridd
         let leads = || sim.leader_of(&partition) == Some(A);
         sim.expect_throughout(FOR_GOOD, "the elections end", leads).await;
         give_up(sim, &partition, A).await;
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
         sim.producer(&partition).await.write().await;
     });
 }
 
-/// Seed 9001123, on the first form of the check. A mend lasts only once a checkpoint has named the new file.
+/// Seed 9001123, on the first form of the check. A repair lasts only once a checkpoint has named the new file.
 #[test]
-fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
+fn a_move_to_fewer_copies_waits_until_a_repair_would_outlast_a_power_cut() {
     apart_on(Setup { disk_delay: ms(15), ..Setup::of(8) }, async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
         flip(sim, B, 1000);
@@ -479,7 +479,7 @@ fn no_record_is_given_up_while_a_copy_that_stays_is_down() {
         let partition = give_up_without_b(sim, &[A, B]).await;
         sim.sleep(FOR_GOOD).await;
         sim.heal();
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
         sim.sleep(secs(3)).await;
         assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, &partition)), [101; 2]);
     });
@@ -534,7 +534,7 @@ fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
         sim.start(B);
         await_alarm(sim).await;
         give_up(sim, &partition, A).await;
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
         sim.configure_topic("t", &[("unclean.record.skip.enable", "false".to_owned())]).await;
         sim.restore(&backup, &[Drive::Logs]);
         sim.start(B);
@@ -576,7 +576,7 @@ fn no_reader_gets_past_a_skip_until_the_in_sync_copies_have_the_leaders_holes() 
         .await;
         assert_eq!(shoal_base::marks::times_reached("replication: a leader begins a generation"), 1);
         sim.heal();
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
     });
 }
 
@@ -601,7 +601,7 @@ fn give_up_a_value(has_b_compacted: bool) {
         sim.start(B);
         await_alarm(sim).await;
         give_up(sim, &partition, A).await;
-        await_mending(sim, &partition, &[A, B]).await;
+        await_repairing(sim, &partition, &[A, B]).await;
         sim.restore(&backup, &[Drive::Logs]);
         sim.start(B);
         sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
@@ -713,7 +713,7 @@ fn once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause() {
     });
 }
 
-/// Seed 97002915 of d6bdc8e. Only A could mend B or feed C, and it hears no metadata.
+/// Seed 97002915 of d6bdc8e. Only A could repair B or feed C, and it hears no metadata.
 #[test]
 fn damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader() {
     apart_going_on(async |sim| {

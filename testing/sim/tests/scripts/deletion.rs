@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{ClockState, Standing};
+use shoal_metadata::{ClockState, ReplicaState};
 use shoal_sim::{Bookmark, Drive, Group, JobKind, Protocol, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -325,7 +325,7 @@ fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
         }
         sim.sleep(secs(2)).await;
         sim.configure_cluster(&[("rebuild.bytes.per.second", "1024".to_owned())]).await;
-        sim.delay_jobs(C, JobKind::Journal, ms(200));
+        sim.delay_jobs(C, JobKind::Wal, ms(200));
         sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
 
         let (end_at, mut copied) = (|broker| sim.log_of(broker, &partition).map_or(0, |log| log.end), 0);
@@ -423,7 +423,8 @@ fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration) {
         drop_follower(sim, &partition, B).await;
         sim.expect(secs(10), "A purges", || sim.log_of(A, &partition).unwrap().purged == 80).await;
         sim.start(B);
-        sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.expect(FAILOVER, "B is back", || replica_state(sim, &partition, B) == ReplicaState::Trusted)
+            .await;
         sim.delay_jobs(B, JobKind::Segments, pass_takes);
         sim.terminate(A);
         sim.terminate(C);
@@ -522,7 +523,8 @@ fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {
         // Or C would be chosen.
         sim.lose_requests(B, |it| matches!(it, shoal_metadata::Request::ReportOwedCompactions(_)));
         sim.start(B);
-        sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.expect(FAILOVER, "B is back", || replica_state(sim, &partition, B) == ReplicaState::Trusted)
+            .await;
         sim.delay_jobs(B, JobKind::Segments, secs(1));
         sim.terminate(A);
         sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
@@ -580,7 +582,7 @@ fn a_late_promise_does_not_keep_a_follower_from_its_next_session() {
             sim.reassign(&partition, Some(&[A, B, host])).await.unwrap();
             sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
             sim.sleep(secs(3)).await;
-            let follows = || standing(sim, &partition, B) == Standing::Trusted;
+            let follows = || replica_state(sim, &partition, B) == ReplicaState::Trusted;
             sim.expect(FAILOVER, "B follows again", follows).await;
         }
     });
@@ -615,7 +617,7 @@ fn nor_with_a_copy_that_has_a_gap_where_the_deletion_ends() {
         sim.sleep(secs(5)).await;
         sim.delete_records(A, &partition, 5).await.unwrap();
         sim.crash(A);
-        sim.mend(&[C], &sim.brokers());
+        sim.repair(&[C], &sim.brokers());
         sim.expect(FOR_GOOD, "C leads", || sim.leader_of(&partition) == Some(C)).await;
         sim.sleep(secs(3)).await;
         assert_eq!(start(sim, C, &partition), 5, "the earliest offset has gone back");
@@ -750,7 +752,7 @@ fn a_start_is_not_told_while_it_is_on_one_disk_alone() {
         let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "3000")]).await;
         sim.producer(&partition).await.write().await;
         sim.sleep(ms(2800)).await;
-        sim.delay_jobs(A, JobKind::Journal, secs(5));
+        sim.delay_jobs(A, JobKind::Wal, secs(5));
         sim.expect(secs(3), "A deletes", || start(sim, A, &partition) == 1).await;
         assert!(sim.earliest_offset(A, &partition).await.is_err(), "only B has synced the start");
         assert_eq!(sim.within(FAILOVER, "it is settled", sim.consumer(&partition).start()).await, 1);

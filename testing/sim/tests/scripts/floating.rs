@@ -2,7 +2,7 @@
 //! against the routes, and at the end each address must be with its owner alone.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Standing};
+use shoal_metadata::{BrokerState, ReplicaState};
 use shoal_sim::{Drive, Floating, HookFault, ROUTER, Setup, Sim, ms, script, secs};
 
 use crate::cast::*;
@@ -231,7 +231,7 @@ fn a_broker_that_hands_over_keeps_its_address_until_it_has_exited() {
         let owner = sim.all_but(&[sim.controller().unwrap()])[0];
         sim.terminate(owner);
         sim.expect(FAILOVER, "it exits", || !sim.is_up(owner)).await;
-        assert_eq!(sim.image().broker(owner).unwrap().health.duty, Duty::Stopped);
+        assert_eq!(sim.image().broker(owner).unwrap().health.broker_state, BrokerState::Stopped);
         assert_eq!(sim.reached_at(owner), Some(owner));
         sim.expect(secs(2), "an heir has it", || sim.reached_at(owner).is_some_and(|it| it != owner)).await;
     });
@@ -314,7 +314,8 @@ fn a_lost_address_needs_no_majority_of_witnesses() {
 fn hooks_that_fail_everywhere_fence_nobody_who_still_has_an_address() {
     script(floating(3, Floating::Hook), async |sim| {
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Fails)));
-        let all_serve = || sim.image().brokers().all(|broker| broker.health.duty == Duty::Serving);
+        let all_serve =
+            || sim.image().brokers().all(|broker| broker.health.broker_state == BrokerState::Serving);
         sim.expect_throughout(secs(120), "every broker serves", all_serve).await;
     });
 }
@@ -359,7 +360,7 @@ fn an_address_comes_back_from_its_heir_after_a_take_over_that_lost_the_fence() {
         sim.restart_with_take_over(taker);
         sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(taker)).await;
         assert!(sim.belief_of(taker).image.is_live(A) && sim.reached_at(A) == Some(heir));
-        sim.mend(&[taker, A], &sim.brokers());
+        sim.repair(&[taker, A], &sim.brokers());
         sim.sleep(secs(5)).await;
         sim.heal();
         sim.expect_addresses_in_place().await;
@@ -385,14 +386,14 @@ fn a_late_request_to_return_does_not_admit_a_broker_whose_address_is_retired() {
     apart_on(floating(8, Floating::Hook), async |sim| {
         written(sim, "t", &[A, B, C]).await;
         sim.fill_disk(A, Drive::Logs, 0);
-        let is_full = || sim.image_of(A).unwrap().duty(A) == Some(Duty::Full);
+        let is_full = || sim.image_of(A).unwrap().broker_state(A) == Some(BrokerState::Full);
         sim.expect(FAILOVER, "it knows that it is full", is_full).await;
         sim.delay_metadata(A, secs(30));
         sim.isolate(&[A]);
         sim.expect(FAILOVER, "an heir has it", || sim.reached_at(A).is_some_and(|it| it != A)).await;
         while sim.retire_address(A).await.is_err() {}
         sim.repair_disk(A, Drive::Logs);
-        sim.mend(&[A], &sim.brokers());
+        sim.repair(&[A], &sim.brokers());
         sim.expect_throughout(secs(5), "it stays fenced", || !sim.image().is_live(A)).await;
     });
 }
@@ -412,11 +413,11 @@ fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() 
             sim.delay_metadata(heir, secs(300));
             [A, B].into_iter().for_each(|broker| sim.crash(broker));
             [A, B].into_iter().for_each(|broker| sim.start(broker));
-            let has_restarted = |it| standing(sim, &partition, it) == Standing::Suspect;
+            let has_restarted = |it| replica_state(sim, &partition, it) == ReplicaState::Suspect;
             sim.expect(FAILOVER, "both register", || has_restarted(A) && has_restarted(B)).await;
             sim.isolate(&[B]);
             sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
-            sim.mend(&[B], &sim.brokers());
+            sim.repair(&[B], &sim.brokers());
             let what = "two restarted replicas elect a leader beside a useless heir";
             sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
         });

@@ -132,8 +132,11 @@ fn long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk() {
         sim.expect_throughout(secs(15), "nothing happens", || events() == earlier_events).await;
         assert_eq!(sim.load_of(victim).busiest.map(|it| it.tenant), Some(mallory().to_string()));
 
-        sim.delay_jobs(victim, JobKind::Journal, ms(450));
-        sim.expect(secs(10), "it lags", || sim.image().duty(victim).and_then(|it| it.lag()).is_some()).await;
+        sim.delay_jobs(victim, JobKind::Wal, ms(450));
+        sim.expect(secs(10), "it lags", || {
+            sim.image().broker_state(victim).and_then(|it| it.lag()).is_some()
+        })
+        .await;
         load.stop(sim);
     });
 }
@@ -162,7 +165,7 @@ fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
 fn burst(count: usize, sync_takes: Duration) {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async move |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        [A, B, C].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, sync_takes));
+        [A, B, C].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, sync_takes));
         let (mut producers, outcomes) = (Vec::new(), Rc::new(RefCell::new(Vec::new())));
         for _ in 0..count {
             producers.push(sim.producer(&partition).await);
@@ -196,7 +199,7 @@ fn nor_is_one_that_the_disks_need_seconds_for() {
 
 /// Seed 78064033 of eaaf552. Each waiting request is looked at every few milliseconds, and here a turn has time for one.
 #[test]
-fn the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_an_echo() {
+fn the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_a_read_index() {
     let lowered = [("node: the clients' part of a turn", 1)].into();
     apart_on(Setup { lowered, has_logins: true, ..Setup::of(8) }, async |sim| {
         sim.delay_metadata(A, ms(100));

@@ -2,7 +2,7 @@
 //! where a story asserts little.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Consumer, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
@@ -87,8 +87,11 @@ fn nor_do_both_when_a_replica_that_was_only_proposed_has_come_to_lead() {
             sim.start(B);
             sim.sleep(secs(3)).await;
             [A, C].into_iter().for_each(|broker| sim.delay_metadata(broker, secs(60)));
-            sim.mend(&[A], &[B]);
-            sim.expect(FAILOVER, "B is admitted", || standing(sim, &partition, B) == Standing::Trusted).await;
+            sim.repair(&[A], &[B]);
+            sim.expect(FAILOVER, "B is admitted", || {
+                replica_state(sim, &partition, B) == ReplicaState::Trusted
+            })
+            .await;
             sim.isolate(&[A, C]);
             sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
             sim.sleep(secs(2)).await;
@@ -116,7 +119,7 @@ fn a_follower_that_has_yet_to_compact_serves_no_value_that_its_leader_has_remove
         producer.enqueue(60).await;
         producer.flush().await;
         sim.sleep(secs(3)).await;
-        assert_eq!(standing(sim, &partition, C), Standing::Trusted);
+        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Trusted);
         for broker in [A, C] {
             let mut consumer = sim.consumer(&partition);
             consumer.max_bytes = 1;
@@ -168,7 +171,7 @@ fn a_follower_that_is_not_trusted_serves_nothing_and_is_sent_nobody() {
         sim.hang_disk(C, Drive::Logs);
         producer.write().await;
         sim.sleep(ms(100)).await;
-        assert_eq!(standing(sim, &partition, C), Standing::Behind);
+        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
         let mut consumer = sim.consumer(&partition);
         consumer.prefer(C);
         consumer.poll().await;

@@ -1,11 +1,11 @@
 //! A follower that is needed fills up while its leader holds a write that it lacks.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 use shoal_storage::Limits;
 
-use crate::cast::{A, B, C, FAILOVER, FOR_GOOD, apart, apart_on, standing};
+use crate::cast::{A, B, C, FAILOVER, FOR_GOOD, apart, apart_on, replica_state};
 
 const WRITTEN: i64 = 3000;
 
@@ -90,7 +90,7 @@ fn a_successor_cuts_the_write_so_that_the_end_is_known() {
         sim.crash(A);
         sim.expect(FAILOVER, "C leads", || sim.leader_of(&partition) == Some(C)).await;
         assert_eq!(sim.log_of(C, &partition).unwrap().end, WRITTEN + 50);
-        assert_eq!(standing(sim, &partition, B), Standing::Trusted);
+        assert_eq!(replica_state(sim, &partition, B), ReplicaState::Trusted);
         expect_the_end_at(sim, &partition, WRITTEN).await;
     });
 }
@@ -171,7 +171,7 @@ fn if_both_restart_too_soon_the_follower_skips_the_write_once_it_has_expired() {
         write_in_vain(sim, &partition, sim.producer(&partition).await, 200).await;
         sim.sleep(secs(3)).await;
         [A, B].into_iter().for_each(|broker| sim.crash(broker));
-        sim.mend(&[A], &[B]);
+        sim.repair(&[A], &[B]);
         fill_b(sim);
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(secs(5)).await;
@@ -187,7 +187,7 @@ fn a_write_that_was_committed_after_the_last_append_is_read_although_the_end_is_
     apart(async |sim| {
         let (partition, mut producer) = stock_up(sim, &[A, B]).await;
         let other = sim.producer(&partition).await;
-        sim.delay_jobs(B, JobKind::Journal, ms(200));
+        sim.delay_jobs(B, JobKind::Wal, ms(200));
         producer.enqueue(1).await;
         producer.work_for(ms(20)).await;
         sim.cut_one_way(&[A], &[B]);
@@ -197,7 +197,7 @@ fn a_write_that_was_committed_after_the_last_append_is_read_although_the_end_is_
         // Long enough for a sweep, and too short for a checkpoint.
         sim.sleep(ms(1200)).await;
         sim.crash(A);
-        sim.mend(&[A], &[B]);
+        sim.repair(&[A], &[B]);
         fill_b(sim);
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.expect_readable(&partition).await;

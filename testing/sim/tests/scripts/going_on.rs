@@ -1,7 +1,7 @@
 //! States in which the cluster has lost something, and must go on all the same; and the one in which it cannot.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -146,7 +146,7 @@ fn a_voter_that_was_long_cut_off_stands_in_for_one_that_fails_as_it_returns() {
         sim.isolate(&[silent]);
         sim.sleep(secs(25)).await;
         sim.cut_power(controller);
-        sim.mend(&[other], &[silent]);
+        sim.repair(&[other], &[silent]);
         sim.expect(FAILOVER, "the voter that returns stands in for the controller", || {
             sim.controller().is_some()
         })
@@ -189,17 +189,17 @@ fn a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something(
         let copy = sim.copy_disks(forgetful);
 
         sim.isolate(&[lonely]);
-        sim.mend(&[forgetful], &[silent]);
+        sim.repair(&[forgetful], &[silent]);
         sim.expect(FAILOVER, "the other two go on", || sim.image().is_live(silent)).await;
         assert!(try_create(sim, forgetful, "x", secs(5)).await);
 
         sim.isolate(&[silent]);
         sim.restore(&copy, Drive::BOTH);
         sim.start(forgetful);
-        sim.mend(&[lonely], &[forgetful]);
+        sim.repair(&[lonely], &[forgetful]);
         sim.sleep(secs(5)).await;
         assert!(sim.has_heard(lonely, forgetful));
-        // A pulse of the run that was rolled back may arrive 4 s late, and is believed for 3.5 s.
+        // A heartbeat of the run that was rolled back may arrive 4 s late, and is believed for 3.5 s.
         let none_is_elected =
             || [lonely, forgetful].iter().all(|&it| sim.belief_of(it).quorum.controller != Some(it));
         sim.expect_throughout(secs(3), "neither is elected", none_is_elected).await;
@@ -221,7 +221,7 @@ fn a_clean_stop_leaves_the_third_voter_free_to_take_its_place() {
         stop(sim, stopping).await;
         assert_eq!(sim.belief_of(staying).quorum.anchors, [staying]);
         sim.sleep(secs(5)).await;
-        sim.mend(&[staying], &[silent]);
+        sim.repair(&[staying], &[silent]);
         sim.expect(FAILOVER, "the other two go on", || sim.image().is_live(silent)).await;
     });
 }
@@ -284,7 +284,7 @@ fn a_write_that_two_hold_is_not_acknowledged_where_three_are_needed() {
             sim.crash(C);
         });
         refusal(sim, &mut producer, A, secs(2)).await;
-        assert!(!sim.is_running(&crash) && standing(sim, &partition, C) == Standing::Behind);
+        assert!(!sim.is_running(&crash) && replica_state(sim, &partition, C) == ReplicaState::Behind);
         assert_eq!(sim.log_of(B, &partition).unwrap().end, 2, "two hold it");
         refusal(sim, &mut producer, A, secs(2)).await;
     });
@@ -304,7 +304,8 @@ fn a_slow_member_that_the_minimum_needs_is_kept_and_another_is_vouched_for_meanw
         sim.sleep(secs(2)).await;
         stop(sim, B).await;
         sim.start(B);
-        sim.expect(FAILOVER, "B is trusted", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.expect(FAILOVER, "B is trusted", || replica_state(sim, &partition, B) == ReplicaState::Trusted)
+            .await;
         let all_in_sync = || sim.state_of(&partition).unwrap().in_sync().count() == 3;
         sim.expect_throughout(secs(5), "nobody is dropped", all_in_sync).await;
         sim.cancel(writing);

@@ -26,7 +26,7 @@ fn a_revert_that_is_noticed_leaves_no_other_record_behind() {
         sim.expect(FAILOVER, "it is back", || sim.log_of(A, &partition).is_some()).await;
         other.request_timeout = ms(20);
         _ = other.try_write_at(A).await;
-        sim.mend(&[A], &[B, C]);
+        sim.repair(&[A], &[B, C]);
         sim.sleep(secs(5)).await;
         sim.within(FAILOVER, "writes resume", other.write()).await;
         sim.settle().await;
@@ -233,7 +233,7 @@ fn a_reverted_leader_gives_no_latest_offset_until_the_logs_have_been_compared() 
                 sim.sleep(ms(1)).await;
             }
         });
-        sim.mend(&[A], &[B]);
+        sim.repair(&[A], &[B]);
         sim.filter(&[B], &[A], Cut::Udp);
         sim.sleep(secs(2)).await;
         sim.heal();

@@ -1,7 +1,7 @@
 //! Faults that strike after a write is acknowledged in one round, and before any follower or disk knows that it is committed.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Cut, Drive, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 use shoal_storage::Limits;
 
@@ -23,7 +23,7 @@ async fn write_past(sim: &Sim, partition: &TopicPartition, producer: &mut Produc
 fn a_write_takes_one_sync_only_with_the_setting_and_an_operator() {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
-        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Journal, ms(50)));
+        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Wal, ms(50)));
         for (is_on, wait, syncs) in
             [(false, "-1", 2), (true, "-1", 1), (true, "86400000", 2), (true, "-1", 1), (false, "-1", 2)]
         {
@@ -57,8 +57,8 @@ fn the_survivor_of_three_serves_the_last_write() {
             sim.within(FAILOVER, "it serves", sim.consumer(&partition).read_to(last + 1)).await;
             assert_eq!(sim.leader_of(&partition), Some(survivor));
             assert_eq!(
-                [A, other].map(|it| standing(sim, &partition, it)),
-                [Standing::Suspect, Standing::Behind]
+                [A, other].map(|it| replica_state(sim, &partition, it)),
+                [ReplicaState::Suspect, ReplicaState::Behind]
             );
         });
     }
@@ -90,17 +90,17 @@ fn a_survivor_does_not_serve_a_record_whose_second_copy_was_cut() {
         write_past(sim, &partition, &mut producer, C).await;
         sim.isolate(&[A, C]);
         let is_alone = || sim.leader_of(&partition) == Some(B) && !sim.image().is_live(C);
-        sim.mend(&[C], &sim.voters());
+        sim.repair(&[C], &sim.voters());
         sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
         sim.isolate(&[C]);
         sim.expect(FAILOVER, "C is fenced", is_alone).await;
-        sim.mend(&[A], &sim.all_but(&[A, C]));
-        sim.delay_jobs(A, JobKind::Journal, ms(300));
+        sim.repair(&[A], &sim.all_but(&[A, C]));
+        sim.delay_jobs(A, JobKind::Wal, ms(300));
         sim.expect(FAILOVER, "A cuts it", || sim.log_of(A, &partition).unwrap().end == 1).await;
         sim.isolate(&[A, B]);
         sim.cut(&[A], &[B]);
-        assert_eq!(standing(sim, &partition, C), Standing::Trusted);
-        sim.mend(&[C], &sim.voters());
+        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Trusted);
+        sim.repair(&[C], &sim.voters());
         sim.expect(FAILOVER, "C leads", || sim.leader_of(&partition) == Some(C)).await;
         sim.expect_throughout(secs(5), "one disk is too few", || served_by(sim, C, &partition) == 1).await;
     });
@@ -230,7 +230,7 @@ fn a_follower_that_misses_only_its_leaders_word_is_dropped() {
         sim.cut_one_way(&[A], &[C]);
         sim.repair_disk(A, Drive::Logs);
         sim.within(ms(2600), "the write is acknowledged", producer.flush()).await;
-        assert_eq!(standing(sim, &partition, C), Standing::Behind);
+        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
     });
 }
 

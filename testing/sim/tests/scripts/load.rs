@@ -75,7 +75,9 @@ fn a_rack_loses_power_while_a_busy_replica_is_on_its_way_there() {
     with_a_hot_broker(async |sim, busy| {
         let arrival = || {
             let mut replicas = busy.iter().flat_map(|partition| sim.state_of(partition).unwrap().replicas);
-            replicas.find(|replica| replica.motion == shoal_metadata::Motion::Arriving).map(|it| it.broker)
+            replicas
+                .find(|replica| replica.reassignment_role == shoal_metadata::ReassignmentRole::Arriving)
+                .map(|it| it.broker)
         };
         sim.expect(secs(60), "a replica is moved for its load", || arrival().is_some()).await;
         let rack = sim.rack_of(arrival().unwrap());

@@ -1,7 +1,7 @@
 //! A leader that its followers cannot work with is replaced, whatever is cut, and whatever the witnesses say.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Cut, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -104,26 +104,26 @@ fn a_leader_that_crashes_while_no_witness_can_see_is_replaced() {
 }
 
 #[test]
-fn a_leader_whose_journal_hangs_while_no_witness_can_see_is_replaced() {
+fn a_leader_whose_wal_hangs_while_no_witness_can_see_is_replaced() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
         sim.sleep(secs(5)).await;
-        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.delay_jobs(A, JobKind::Wal, HANG);
         sim.within(FAILOVER, "writes resume", producer.write()).await;
     });
 }
 
 /// The witnesses excuse it and its links answer, so only its own word can move it.
 #[test]
-fn a_leader_whose_journal_hangs_while_those_of_the_voters_crawl_resigns() {
+fn a_leader_whose_wal_hangs_while_those_of_the_voters_crawl_resigns() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
         written(sim, "u", &sim.voters()).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, ms(2500)));
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
         sim.sleep(secs(10)).await;
-        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.delay_jobs(A, JobKind::Wal, HANG);
         sim.within(FAILOVER, "writes resume", producer.write()).await;
     });
 }
@@ -160,7 +160,7 @@ fn where_all_three_must_be_in_sync_the_replica_that_reaches_both_others_leads() 
                     sim.leader_of(&partition) == Some(A)
                 })
                 .await;
-                let is_shown = || standing(sim, &partition, C) == Standing::Behind;
+                let is_shown = || replica_state(sim, &partition, C) == ReplicaState::Behind;
                 sim.expect(secs(5), "the metadata shows why writes stop", is_shown).await;
                 sim.heal();
                 sim.within(FAILOVER, "writes resume", producer.write()).await;
@@ -192,7 +192,7 @@ fn a_leader_that_has_lost_one_follower_drops_it_and_stays() {
                 sim.within(FAILOVER, "writes resume", producer.write()).await;
             }
             sim.expect_throughout(FOR_GOOD, "A leads", || sim.leader_of(&partition) == Some(A)).await;
-            assert_eq!(standing(sim, &partition, C), Standing::Behind);
+            assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
         });
     }
 }
@@ -233,8 +233,9 @@ fn a_leader_that_never_reached_its_restarted_followers_makes_way_for_them() {
         blackout(sim);
         sim.cut(&[A], &[B, C]);
         sim.brokers().into_iter().for_each(|broker| sim.start(broker));
-        let is_alone =
-            || standing(sim, &partition, B) == Standing::Suspect && sim.leader_of(&partition) == Some(A);
+        let is_alone = || {
+            replica_state(sim, &partition, B) == ReplicaState::Suspect && sim.leader_of(&partition) == Some(A)
+        };
         sim.expect(FAILOVER, "A is elected, and has vouched for nobody", is_alone).await;
         sim.within(FAILOVER, "writes resume", producer.write()).await;
     });
@@ -270,7 +271,7 @@ fn a_blind_witness_does_not_keep_a_dead_broker_from_being_fenced() {
 }
 
 #[test]
-fn a_voter_of_a_bare_majority_whose_journal_hangs_gives_up_its_partitions() {
+fn a_voter_of_a_bare_majority_whose_wal_hangs_gives_up_its_partitions() {
     for is_controller in [false, true] {
         script(Setup::of(5), async move |sim| {
             let [controller, other, follower, dead @ ..] = voters::<5>(sim).await;
@@ -279,7 +280,7 @@ fn a_voter_of_a_bare_majority_whose_journal_hangs_gives_up_its_partitions() {
             let (_, mut producer) = written(sim, "t", &replicas).await;
             dead.into_iter().for_each(|voter| sim.crash(voter));
             sim.sleep(secs(5)).await;
-            sim.delay_jobs(replicas[0], JobKind::Journal, HANG);
+            sim.delay_jobs(replicas[0], JobKind::Wal, HANG);
             sim.within(FAILOVER, "writes resume", producer.write()).await;
         });
     }
@@ -291,11 +292,11 @@ fn a_follower_that_catches_up_and_dies_while_there_is_no_controller_stops_no_wri
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.cut(&[A], &[C]);
         sim.within(FAILOVER, "writes resume", producer.write()).await;
-        assert_eq!(standing(sim, &partition, C), Standing::Behind);
+        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
         sim.sleep(secs(1)).await;
         sim.voters().into_iter().for_each(|voter| sim.crash(voter));
         sim.sleep(secs(6)).await;
-        sim.mend(&[A], &[C]);
+        sim.repair(&[A], &[C]);
         sim.sleep(secs(8)).await;
         assert_eq!(sim.log_of(C, &partition).unwrap().end, 2);
         sim.crash(C);
@@ -314,7 +315,7 @@ fn a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write() {
         sim.start(C);
         sim.sleep(secs(2)).await;
         sim.filter(&[A], &sim.voters(), Cut::Tcp);
-        sim.mend(&[A], &[C]);
+        sim.repair(&[A], &[C]);
         sim.sleep(secs(3)).await;
         sim.voters().into_iter().chain([C]).for_each(|broker| sim.crash(broker));
         sim.within(FAILOVER, "the in-sync set goes on without the proposed follower", producer.write()).await;
@@ -348,7 +349,7 @@ fn a_leader_is_replaced_whose_links_hang_now_one_way_and_now_the_other() {
                 producer.work_for(ms(10)).await;
                 // The kernel gives the link up after 3 s.
                 sim.sleep(ms(2995)).await;
-                sim.mend(&[A], &[B]);
+                sim.repair(&[A], &[B]);
                 sim.sleep(ms(400)).await;
             }
         });

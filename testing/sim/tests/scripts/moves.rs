@@ -1,7 +1,7 @@
 //! Copies on their way: to a disk without room, at a set pace, or through a slow link.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Motion, Standing};
+use shoal_metadata::{ReassignmentRole, ReplicaState};
 use shoal_sim::{BadLink, HANG, JobKind, NewTopic, Setup, Sim, TopicPartition, script, secs};
 
 use crate::cast::*;
@@ -40,7 +40,7 @@ fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
             // A round of C's store measures the disk.
             write_batches(sim, &resident, 1).await;
             sim.sleep(secs(3)).await;
-            sim.mend(&[A], &[C]);
+            sim.repair(&[A], &[C]);
             sim.sleep(secs(10)).await;
 
             let [ours, theirs] = [C, A].map(|broker| sim.log_of(broker, &moving).unwrap().end);
@@ -76,7 +76,7 @@ fn a_batch_that_takes_longer_on_a_link_than_a_link_may_be_silent_arrives() {
         write_batches(sim, &partition, 1).await;
         sim.set_uplink(A, BadLink { bytes_per_second: Some(3000), ..BadLink::default() });
         sim.start(C);
-        let has_it = || standing(sim, &partition, C) == Standing::Trusted;
+        let has_it = || replica_state(sim, &partition, C) == ReplicaState::Trusted;
         sim.expect_throughout(secs(9), "the batch is on its way", || !has_it()).await;
         sim.expect(secs(60), "it has arrived", has_it).await;
     });
@@ -90,7 +90,8 @@ fn a_move_does_not_end_while_the_topics_minimum_needs_the_replica_that_leaves() 
         producer.write().await;
         drop_follower(sim, &partition, B).await;
         while sim.reassign(&partition, Some(&[A, B, D])).await.is_err() {}
-        sim.expect(FAILOVER, "D has arrived", || standing(sim, &partition, D) == Standing::Trusted).await;
+        sim.expect(FAILOVER, "D has arrived", || replica_state(sim, &partition, D) == ReplicaState::Trusted)
+            .await;
         sim.within(secs(2), "A, C and D take writes", producer.write()).await;
         sim.start(B);
         sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
@@ -105,7 +106,7 @@ fn a_demoted_follower_that_the_topics_minimum_needs_stays_in_sync_while_it_is_re
         write_batches(sim, &partition, 20).await;
         sim.configure_cluster(&[("rebuild.bytes.per.second", 1024.to_string())]).await;
         sim.delay_jobs(C, JobKind::Segments, HANG);
-        while !sim.image().duty(C).unwrap().is_demoted() {
+        while !sim.image().broker_state(C).unwrap().is_demoted() {
             write_batches(sim, &partition, 1).await;
             sim.sleep(secs(1)).await;
         }
@@ -156,7 +157,12 @@ fn a_rebuild_whose_arrival_cannot_reach_the_leader_goes_to_another_broker() {
         sim.crash(dead);
         write_batches(sim, &partition, 10).await;
         sim.expect(secs(60), "the rebuild begins", || state().is_moving()).await;
-        let arrival = state().replicas.iter().find(|it| it.motion == Motion::Arriving).unwrap().broker;
+        let arrival = state()
+            .replicas
+            .iter()
+            .find(|it| it.reassignment_role == ReassignmentRole::Arriving)
+            .unwrap()
+            .broker;
         sim.cut(&[leader], &[arrival]);
         let is_rebuilt = || state().brokers().all(|it| it != dead && it != arrival);
         sim.expect(secs(90), "the copy is rebuilt elsewhere", is_rebuilt).await;

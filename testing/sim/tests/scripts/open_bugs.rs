@@ -1,13 +1,13 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
-//! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
+//! When one passes, take its mark away, and bring its entry in the WAL and the README's known issues up to date.
 
 use shoal_sim::{
     BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
 };
 
 use crate::cast::*;
-use crate::droughts::longest_drought;
 use crate::starvation::{deafen, failovers};
+use crate::write_stalls::longest_write_stall;
 
 fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
     sim.leader_of(partition).is_some_and(|leader| sim.is_up(leader))
@@ -98,9 +98,9 @@ fn slow_voters_demote_nobody() {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         written(sim, "u", &sim.voters()).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, ms(2500)));
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
         sim.sleep(secs(10)).await;
-        sim.delay_jobs(A, JobKind::Journal, ms(2500));
+        sim.delay_jobs(A, JobKind::Wal, ms(2500));
         producer.enqueue(1).await;
         let what = "a leader whose disk crawls is replaced beside voters whose disks do";
         sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
@@ -122,10 +122,10 @@ fn slow_and_lossy_leader() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        sim.delay_jobs(A, JobKind::Journal, ms(400));
+        sim.delay_jobs(A, JobKind::Wal, ms(400));
         sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
-        let drought = longest_drought(sim, &partition, FOR_GOOD).await;
-        assert!(drought <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        assert!(write_stall <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
     });
 }
 
@@ -141,9 +141,9 @@ fn sometimes_in_time() {
         });
         sim.spawn(async |sim| {
             loop {
-                sim.delay_jobs(A, JobKind::Journal, ms(2800));
+                sim.delay_jobs(A, JobKind::Wal, ms(2800));
                 sim.sleep(ms(2700)).await;
-                sim.delay_jobs(A, JobKind::Journal, ms(0));
+                sim.delay_jobs(A, JobKind::Wal, ms(0));
                 sim.sleep(ms(400)).await;
             }
         });

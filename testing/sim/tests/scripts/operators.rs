@@ -90,7 +90,7 @@ fn a_request_that_is_held_up_on_its_way_to_the_controller_does_not_undo_a_later_
         sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
         sim.sleep(ms(100)).await;
         let controller = sim.controller().unwrap();
-        // A gets its echo after 150 ms. By then, what it sends the controller takes three seconds.
+        // A gets its read index after 150 ms. By then, what it sends the controller takes three seconds.
         sim.delay_metadata(A, ms(150));
         sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
         sim.sleep(ms(145)).await;
@@ -117,7 +117,7 @@ fn nor_does_one_that_is_held_at_a_broker_which_is_cut_off() {
         sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
         sim.sleep(ms(1100)).await;
         set_retention(sim, B, "-1").await.unwrap();
-        sim.mend(&[A], &others);
+        sim.repair(&[A], &others);
         sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
     });
 }

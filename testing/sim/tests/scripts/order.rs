@@ -72,7 +72,7 @@ fn every_broker_applies_a_prefix_of_the_same_order() {
             assert!(!try_create(sim, controller, &format!("doomed{}", terms.len()), ms(100)).await);
             for tick in 0..60 {
                 if tick == 40 {
-                    sim.mend(&[controller], &sim.brokers());
+                    sim.repair(&[controller], &sim.brokers());
                 }
                 views.push(sim.brokers().into_iter().map(|it| topics_of(sim, it)).collect::<Vec<_>>());
                 sim.sleep(ms(100)).await;

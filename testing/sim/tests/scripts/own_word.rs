@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Backup, Drive, Setup, Sim, TopicPartition, ms, script_from_nothing, secs};
 
 use crate::cast::*;
@@ -63,7 +63,10 @@ fn a_forced_leader_is_the_copy_that_reports_most() {
         sim.sleep(secs(4)).await;
         [B, C].into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(secs(4)).await;
-        assert_eq!((sim.leader_of(&partition), standing(sim, &partition, C)), (None, Standing::Behind));
+        assert_eq!(
+            (sim.leader_of(&partition), replica_state(sim, &partition, C)),
+            (None, ReplicaState::Behind)
+        );
 
         while sim.leader_of(&partition).is_none() {
             _ = sim.force_leader(&partition).await;
@@ -102,7 +105,7 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
-        let is_dropped = |&broker: &BrokerId| standing(sim, &partition, broker) == Standing::Behind;
+        let is_dropped = |&broker: &BrokerId| replica_state(sim, &partition, broker) == ReplicaState::Behind;
         sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
         committed_unbeknown(sim, &partition, &mut producer, &[B]).await;
         sim.cut_power(B);
@@ -163,7 +166,7 @@ fn revert_unwitnessed(since_the_write: Duration) {
         voters.iter().for_each(|&voter| sim.crash(voter));
         voters.iter().for_each(|&voter| sim.start(voter));
         sim.sleep(secs(10)).await;
-        sim.mend(&[B], &sim.all_but(&[B]));
+        sim.repair(&[B], &sim.all_but(&[B]));
         let does_not_lead = || sim.leader_of(&partition) != Some(B);
         sim.expect_throughout(FOR_GOOD, "the reverted copy does not lead", does_not_lead).await;
     });
@@ -406,7 +409,7 @@ fn disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies
             sim.wipe(broker, &[Drive::Logs]);
             sim.start(broker);
             sim.sleep(secs(10)).await;
-            assert_eq!(standing(sim, &partition, broker), Standing::Trusted);
+            assert_eq!(replica_state(sim, &partition, broker), ReplicaState::Trusted);
         }
         blackout(sim);
         sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
@@ -662,7 +665,7 @@ fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_t
         sim.waive_all();
         sim.waive_lost_decisions();
         take_over(sim, heir, &lost).await;
-        sim.mend(&[heir], &sim.brokers());
+        sim.repair(&[heir], &sim.brokers());
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         producer.write().await;
         let alarms = sim.image().losses().raised;
@@ -680,7 +683,7 @@ fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
-        let is_dropped = |&broker: &BrokerId| standing(sim, &partition, broker) == Standing::Behind;
+        let is_dropped = |&broker: &BrokerId| replica_state(sim, &partition, broker) == ReplicaState::Behind;
         sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
         producer.write().await;
         sim.cut_power(B);

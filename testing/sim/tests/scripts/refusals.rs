@@ -159,7 +159,7 @@ fn replicas_that_are_all_in_sync_but_overloaded_are_not_called_too_few() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         for follower in [B, C] {
-            [JobKind::Journal, JobKind::Segments]
+            [JobKind::Wal, JobKind::Segments]
                 .into_iter()
                 .for_each(|kind| sim.delay_jobs(follower, kind, secs(4)));
         }

@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::EnvelopeRequest;
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, JobKind, Setup, Sim, TopicPartition, Weather, ms, script, secs};
 use shoal_storage::Limits;
 
@@ -65,7 +65,7 @@ fn a_broker_rolled_back_to_before_it_led_does_not_follow_the_deposed_leader() {
         sim.restore(&copy, Drive::BOTH);
         sim.sleep(FOR_GOOD).await;
         sim.start(b);
-        sim.mend(&[a], &[b]);
+        sim.repair(&[a], &[b]);
         sim.resume(a);
         sim.expect(FAILOVER, "they meet", || sim.has_heard(a, b) && sim.has_heard(b, a)).await;
         for broker in [a, b] {
@@ -131,7 +131,7 @@ fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
         sim.start(C);
         sim.expect(FAILOVER, "C is fed", || sim.log_of(C, &partition).is_some_and(|it| it.end > 1)).await;
         sim.cut_one_way(&[B], &[C]);
-        let is_behind = || standing(sim, &partition, C) == Standing::Behind;
+        let is_behind = || replica_state(sim, &partition, C) == ReplicaState::Behind;
         sim.expect_throughout(secs(2), "C stays out", is_behind).await;
         let [b, c] = [B, C].map(|broker| sim.log_of(broker, &partition).unwrap());
         assert!(b.committed <= c.end && c.end < b.end && b.end == 10_001, "{b:?} {c:?}");
@@ -294,7 +294,7 @@ fn a_replica_that_leads_alone_after_a_restart_serves_the_last_write() {
 fn a_follower_catches_up_under_a_load_that_outruns_rounds_of_a_fixed_size() {
     apart_on(Setup { storage: Limits::default(), disk_delay: ms(1), ..Setup::of(8) }, async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        sim.delay_jobs(C, JobKind::Journal, ms(150));
+        sim.delay_jobs(C, JobKind::Wal, ms(150));
         drop_follower(sim, &partition, C).await;
         let writers = [(); 3].map(|()| {
             let partition = partition.clone();
@@ -319,7 +319,7 @@ fn a_follower_catches_up_under_a_load_that_outruns_rounds_of_a_fixed_size() {
 fn a_follower_catches_up_with_one_busy_partition_whose_records_have_left_memory() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        sim.delay_jobs(C, JobKind::Journal, ms(150));
+        sim.delay_jobs(C, JobKind::Wal, ms(150));
         drop_follower(sim, &partition, C).await;
         producer.record_bytes = 100;
         let writer = sim.spawn(async move |_| {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Standing};
+use shoal_metadata::{BrokerState, ReplicaState};
 use shoal_sim::{
     BadLink, Drive, JobKind, NewTopic, Setup, Sim, Task, TopicPartition, Weather, ms, script, secs,
 };
@@ -147,11 +147,11 @@ pub fn nine() -> Setup {
 }
 
 fn is_demoted(sim: &Sim, broker: BrokerId) -> bool {
-    matches!(sim.image().duty(broker), Some(Duty::Slow(_)))
+    matches!(sim.image().broker_state(broker), Some(BrokerState::Slow(_)))
 }
 
 fn lags(sim: &Sim, broker: BrokerId) -> bool {
-    sim.image().duty(broker).and_then(Duty::lag).is_some()
+    sim.image().broker_state(broker).and_then(BrokerState::lag).is_some()
 }
 
 /// Counts every change of every partition's leader.
@@ -321,10 +321,10 @@ fn a_topic_that_needs_three_copies_keeps_a_lagging_one() {
     script(nine(), async |sim| {
         let load = Load::everywhere(sim).await;
         let strict = load.partitions[10].clone();
-        assert_eq!(standing(sim, &strict, BYSTANDER), Standing::Trusted);
+        assert_eq!(replica_state(sim, &strict, BYSTANDER), ReplicaState::Trusted);
         sim.configure_topic(&strict.topic, &[("min.insync.replicas", "3".into())]).await;
         sim.pause(BYSTANDER);
-        let is_kept = || standing(sim, &strict, BYSTANDER) == Standing::Trusted;
+        let is_kept = || replica_state(sim, &strict, BYSTANDER) == ReplicaState::Trusted;
         sim.expect_throughout(secs(1), "it stays in that ISR", is_kept).await;
         assert!(lags(sim, BYSTANDER));
         load.stop(sim);
@@ -366,7 +366,7 @@ fn nothing_is_lost_when_a_disk_rolls_back_while_a_slow_broker_is_out() {
             let partition = load.partitions[0].clone();
             let backup = sim.copy_disks(forgets);
             Illness::Disk(200).befall(sim, C);
-            let is_out = || lags(sim, C) && standing(sim, &partition, C) == Standing::Behind;
+            let is_out = || lags(sim, C) && replica_state(sim, &partition, C) == ReplicaState::Behind;
             sim.expect(secs(2), "the slow one is out", is_out).await;
             sim.sleep(secs(1)).await;
             sim.restore(&backup, Drive::BOTH);
@@ -597,7 +597,7 @@ fn one_that_only_two_of_many_peers_wait_for_is_not_blamed() {
     });
 }
 
-/// Simulated disks have no limit of throughput, so its journal is slowed for just as long as it takes in old records.
+/// Simulated disks have no limit of throughput, so its WAL is slowed for just as long as it takes in old records.
 #[test]
 fn one_whose_disk_is_busy_with_catching_up_is_not_blamed() {
     script(Setup { brokers: 3, ..nine() }, async |sim| {
@@ -613,8 +613,9 @@ fn one_whose_disk_is_busy_with_catching_up_is_not_blamed() {
             }
         }
         sim.start(victim);
-        sim.delay_jobs(victim, JobKind::Journal, ms(45));
-        let is_back = || load.partitions.iter().any(|it| standing(sim, it, victim) == Standing::Trusted);
+        sim.delay_jobs(victim, JobKind::Wal, ms(45));
+        let is_back =
+            || load.partitions.iter().any(|it| replica_state(sim, it, victim) == ReplicaState::Trusted);
         sim.expect(secs(30), "it has caught up", is_back).await;
         assert_eq!(times_lagged(sim), 0);
         load.stop(sim);
@@ -631,7 +632,7 @@ fn a_follower_whose_link_keeps_failing_is_taken_back_ever_later() {
         while sim.now() < began + secs(60) {
             sim.cut(&[A], &[C]);
             sim.sleep(ms(400)).await;
-            sim.mend(&[A], &[C]);
+            sim.repair(&[A], &[C]);
             sim.sleep(ms(400)).await;
         }
         let waits = load.waits(began..sim.now() - secs(3), |_| true);

@@ -143,7 +143,7 @@ fn but_not_one_that_carries_nothing_for_two_seconds() {
             sim.set_uplink(BYSTANDER, BadLink { bytes_per_second: Some(6_000_000), ..BadLink::default() });
             sim.isolate(&[BYSTANDER]);
             sim.sleep(outage).await;
-            sim.mend(&[BYSTANDER], &sim.brokers());
+            sim.repair(&[BYSTANDER], &sim.brokers());
             sim.expect_throughout(secs(5), "no leader moves", || leaders_moved(sim) == 0).await;
             load.stop(sim);
         });

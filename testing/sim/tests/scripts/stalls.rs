@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use shoal_base::{BrokerId, Work};
-use shoal_metadata::{Duty, Standing};
+use shoal_metadata::{BrokerState, ReplicaState};
 use shoal_sim::{
     Bookmark, Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
 };
@@ -20,10 +20,10 @@ const CRAWL: Duration = ms(2500);
 type Fault = (JobKind, Duration, &'static [Work]);
 
 const FAULTS: [Fault; 8] = [
-    (JobKind::Journal, HANG, &[Work::Journal]),
-    (JobKind::Journal, secs(4), &[Work::Journal]),
-    (JobKind::Journal, CRAWL, &[Work::Journal]),
-    (JobKind::Journal, ms(700), &[Work::Journal]),
+    (JobKind::Wal, HANG, &[Work::Wal]),
+    (JobKind::Wal, secs(4), &[Work::Wal]),
+    (JobKind::Wal, CRAWL, &[Work::Wal]),
+    (JobKind::Wal, ms(700), &[Work::Wal]),
     (JobKind::Segments, HANG, &[Work::Segments, Work::Backlog]),
     (JobKind::Segments, secs(9), &[Work::Segments, Work::Backlog]),
     (JobKind::Reads, HANG, &[Work::Reads]),
@@ -33,8 +33,8 @@ const FAULTS: [Fault; 8] = [
 const FAULTS_OF_VOTERS: [Fault; 2] =
     [(JobKind::Metadata, HANG, &[Work::MetadataDisk]), (JobKind::Metadata, secs(4), &[Work::MetadataDisk])];
 
-fn duty(sim: &Sim, broker: BrokerId) -> Duty {
-    sim.image().broker(broker).unwrap().health.duty
+fn broker_state(sim: &Sim, broker: BrokerId) -> BrokerState {
+    sim.image().broker(broker).unwrap().health.broker_state
 }
 
 fn demotions(sim: &Sim) -> usize {
@@ -91,11 +91,15 @@ async fn is_relieved_until_it_recovers(sim: &Sim, [victim, b, c]: [BrokerId; 3],
     sim.create_partition("other", &[b, c]).await;
 
     let is_relieved = || {
-        let is_out = |partition| standing(sim, partition, victim) == Standing::Behind;
-        duty(sim, victim).is_demoted() && is_out(&led) && is_out(&followed)
+        let is_out = |partition| replica_state(sim, partition, victim) == ReplicaState::Behind;
+        broker_state(sim, victim).is_demoted() && is_out(&led) && is_out(&followed)
     };
     sim.expect(FAILOVER, "it is demoted, and out of both ISRs", is_relieved).await;
-    assert!(causes.iter().any(|&work| duty(sim, victim) == Duty::Demoted(work)), "{:?}", duty(sim, victim));
+    assert!(
+        causes.iter().any(|&work| broker_state(sim, victim) == BrokerState::Demoted(work)),
+        "{:?}",
+        broker_state(sim, victim)
+    );
     sim.within(secs(1), "its followed partition takes writes", bystander.write()).await;
     let is_settled = || is_relieved() && traffic.is_flowing(sim) && sim.controller() != Some(victim);
     sim.expect_throughout(secs(30), "it stays out, and writes flow", is_settled).await;
@@ -131,13 +135,13 @@ fn a_useless_controller_is_replaced_however_far_apart_its_witnesses_find_it_so()
             let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
             let controller = sim.controller().unwrap();
             let witness = sim.brokers().into_iter().find(|&broker| broker != controller).unwrap();
-            sim.delay_jobs(controller, JobKind::Journal, HANG);
-            sim.delay_jobs(witness, JobKind::Journal, ms(520 + later_ms));
+            sim.delay_jobs(controller, JobKind::Wal, HANG);
+            sim.delay_jobs(witness, JobKind::Wal, ms(520 + later_ms));
             producer.enqueue(1).await;
             let _writer = sim.spawn(async move |_| producer.flush().await);
             sim.sleep(secs(4)).await;
-            sim.delay_jobs(witness, JobKind::Journal, Duration::ZERO);
-            sim.expect(secs(6), "it is demoted", || duty(sim, controller).is_demoted()).await;
+            sim.delay_jobs(witness, JobKind::Wal, Duration::ZERO);
+            sim.expect(secs(6), "it is demoted", || broker_state(sim, controller).is_demoted()).await;
         });
     }
 }
@@ -146,9 +150,9 @@ fn a_useless_controller_is_replaced_however_far_apart_its_witnesses_find_it_so()
 fn an_idle_leader_finds_out_that_its_disk_crawls() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        sim.delay_jobs(A, JobKind::Journal, CRAWL);
+        sim.delay_jobs(A, JobKind::Wal, CRAWL);
         sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
-        sim.expect_throughout(secs(60), "it stays demoted", || duty(sim, A).is_demoted()).await;
+        sim.expect_throughout(secs(60), "it stays demoted", || broker_state(sim, A).is_demoted()).await;
     });
 }
 
@@ -162,7 +166,7 @@ fn a_lightly_loaded_leader_finds_out_that_its_segment_writes_crawl() {
         producer.enqueue(32).await;
         producer.flush().await;
         sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
-        sim.expect_throughout(secs(60), "it stays demoted", || duty(sim, A).is_demoted()).await;
+        sim.expect_throughout(secs(60), "it stays demoted", || broker_state(sim, A).is_demoted()).await;
     });
 }
 
@@ -178,7 +182,7 @@ fn a_group_leaves_a_coordinator_whose_disk_crawls() {
         };
         commit().await;
         let victim = sim.coordinator(&bookmark).await;
-        sim.delay_jobs(victim, JobKind::Journal, CRAWL);
+        sim.delay_jobs(victim, JobKind::Wal, CRAWL);
         sim.within(FAILOVER, "the group commits elsewhere", async {
             while sim.coordinator(&bookmark).await == victim {
                 commit().await;
@@ -203,10 +207,13 @@ fn a_data_thread_that_only_ever_gets_a_moment_is_relieved() {
             }
         });
         sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
-        assert_eq!(duty(sim, A), Duty::Demoted(Work::DataThread));
+        assert_eq!(broker_state(sim, A), BrokerState::Demoted(Work::DataThread));
         sim.cancel(starve);
         sim.pause_data(A);
-        sim.expect(PROMPTLY, "it is fenced once it is stuck for good", || duty(sim, A) == Duty::Fenced).await;
+        sim.expect(PROMPTLY, "it is fenced once it is stuck for good", || {
+            broker_state(sim, A) == BrokerState::Fenced
+        })
+        .await;
     });
 }
 
@@ -224,8 +231,8 @@ fn a_leader_that_gets_gossip_but_no_metadata_is_replaced_even_if_all_its_followe
             producer.flush().await;
         })
         .await;
-        assert_eq!(duty(sim, A), Duty::Demoted(Work::Metadata));
-        let stays_out = || duty(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A);
+        assert_eq!(broker_state(sim, A), BrokerState::Demoted(Work::Metadata));
+        let stays_out = || broker_state(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A);
         sim.expect_throughout(secs(30), "it stays out", stays_out).await;
     });
 }
@@ -249,7 +256,7 @@ fn a_leader_that_nobody_can_replace_refuses_promptly_and_still_serves_reads() {
             refusal(sim, &mut producer, A, ms(20)).await;
             sim.sleep(secs(1)).await;
         }
-        assert!(duty(sim, A).is_demoted());
+        assert!(broker_state(sim, A).is_demoted());
         sim.within(PROMPTLY, "it serves reads", sim.consumer(&partition).read_to(end)).await;
         sim.repair_disk(A, Drive::Logs);
         sim.within(FAILOVER, "writes resume", producer.flush()).await;
@@ -262,9 +269,10 @@ fn the_record_says_when_a_demoted_broker_stops_storing_writes() {
         let (partition, producer) = written(sim, "only-copy", &[A]).await;
         let traffic = Traffic::start(sim, &partition, producer).await;
         sim.delay_jobs(A, JobKind::Reads, HANG);
-        sim.expect(FAILOVER, "it is demoted", || duty(sim, A) == Duty::Demoted(Work::Reads)).await;
+        sim.expect(FAILOVER, "it is demoted", || broker_state(sim, A) == BrokerState::Demoted(Work::Reads))
+            .await;
         sim.delay_jobs(A, JobKind::Segments, HANG);
-        sim.expect(FAILOVER, "its backlog is on record", || !duty(sim, A).can_store_writes()).await;
+        sim.expect(FAILOVER, "its backlog is on record", || !broker_state(sim, A).can_store_writes()).await;
         traffic.stop(sim);
     });
 }
@@ -287,7 +295,7 @@ fn a_demoted_follower_whose_disk_hangs_stops_taking_records_into_memory() {
     apart(async |sim| {
         let (partition, producer) = written(sim, "t", &[B, A, C]).await;
         let traffic = Traffic::start(sim, &partition, producer).await;
-        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.delay_jobs(A, JobKind::Wal, HANG);
         sim.sleep(FAILOVER).await;
         let end = sim.log_of(A, &partition).unwrap().end;
         for _ in 0..5 {
@@ -305,14 +313,17 @@ fn a_broker_that_was_demoted_for_its_reads_stores_writes_when_it_is_needed() {
         let (partition, producer) = written(sim, "t", &[A, B, C]).await;
         let traffic = Traffic::start(sim, &partition, producer).await;
         sim.delay_jobs(A, JobKind::Reads, HANG);
-        sim.expect(FAILOVER, "it is dropped", || standing(sim, &partition, A) == Standing::Behind).await;
+        sim.expect(FAILOVER, "it is dropped", || replica_state(sim, &partition, A) == ReplicaState::Behind)
+            .await;
         sim.crash(sim.leader_of(&partition).unwrap());
         sim.expect_throughout(secs(30), "writes flow", || traffic.is_flowing(sim)).await;
-        assert!(duty(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A));
+        assert!(broker_state(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A));
 
         [B, C].into_iter().for_each(|broker| sim.start(broker));
-        sim.expect(FAILOVER, "it is dropped again", || standing(sim, &partition, A) == Standing::Behind)
-            .await;
+        sim.expect(FAILOVER, "it is dropped again", || {
+            replica_state(sim, &partition, A) == ReplicaState::Behind
+        })
+        .await;
         traffic.stop(sim);
     });
 }
@@ -324,9 +335,9 @@ fn a_follower_whose_reads_hang_shows_the_writes_that_were_under_way() {
         let traffic = Traffic::start(sim, &partition, producer).await;
         sim.delay_jobs(A, JobKind::Reads, HANG);
         // Meanwhile the follower writes a batch to its segment and evicts it.
-        sim.delay_jobs(B, JobKind::Journal, secs(1));
+        sim.delay_jobs(B, JobKind::Wal, secs(1));
         sim.sleep(ms(500)).await;
-        sim.delay_jobs(B, JobKind::Journal, Duration::ZERO);
+        sim.delay_jobs(B, JobKind::Wal, Duration::ZERO);
         sim.reset_connections(A, 1.0);
         sim.expect_throughout(secs(30), "writes flow", || traffic.is_flowing(sim)).await;
         traffic.stop(sim);
@@ -345,7 +356,10 @@ fn voters_whose_reads_hang_still_elect_a_controller() {
         [b, c].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Reads, HANG));
         sim.sleep(secs(10)).await;
         sim.crash(controller);
-        sim.expect(FAILOVER, "the dead one is fenced", || duty(sim, controller) == Duty::Fenced).await;
+        sim.expect(FAILOVER, "the dead one is fenced", || {
+            broker_state(sim, controller) == BrokerState::Fenced
+        })
+        .await;
         traffic.into_iter().for_each(|it| it.stop(sim));
     });
 }
@@ -361,7 +375,7 @@ fn when_every_disk_crawls_nobody_is_demoted_or_fenced() {
                 traffic.push(Traffic::start(sim, &partition, producer).await);
             }
             for broker in sim.brokers() {
-                sim.delay_jobs(broker, JobKind::Journal, delay);
+                sim.delay_jobs(broker, JobKind::Wal, delay);
                 sim.delay_jobs(broker, JobKind::Metadata, delay);
                 sim.sleep(ms(200)).await;
             }
@@ -401,7 +415,7 @@ fn a_disk_that_keeps_relapsing_soon_gets_no_leadership_back() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         let relapse = async || {
-            sim.delay_jobs(A, JobKind::Journal, CRAWL);
+            sim.delay_jobs(A, JobKind::Wal, CRAWL);
             sim.sleep(secs(12)).await;
             sim.repair_disk(A, Drive::Logs);
             sim.sleep(secs(20)).await;
@@ -424,7 +438,7 @@ fn a_broker_that_stays_demoted_loses_its_vote_and_has_its_copies_rebuilt() {
         let [_, victim, ..] = voters::<5>(sim).await;
         let replicas = [0, 1, 2].map(|next| BrokerId((victim.0 + next) % 9));
         let (partition, _) = written(sim, "t", &replicas).await;
-        sim.delay_jobs(victim, JobKind::Journal, HANG);
+        sim.delay_jobs(victim, JobKind::Wal, HANG);
         let is_replaced =
             || !sim.voters().contains(&victim) && sim.state_of(&partition).unwrap().replica(victim).is_none();
         sim.expect(secs(60), "others have its seat and its copy", is_replaced).await;
@@ -440,15 +454,19 @@ fn the_record_says_that_a_disk_is_full_although_its_reads_hang() {
             let traffic = Traffic::start(sim, &partition, producer).await;
             sim.delay_jobs(A, JobKind::Reads, HANG);
             if !fills_first {
-                sim.expect(FAILOVER, "it is demoted", || duty(sim, A) == Duty::Demoted(Work::Reads)).await;
+                sim.expect(FAILOVER, "it is demoted", || {
+                    broker_state(sim, A) == BrokerState::Demoted(Work::Reads)
+                })
+                .await;
             }
             // The broker's next checkpoints free some room, which is taken too.
             for _ in 0..20 {
                 sim.fill_disk(A, Drive::Logs, 0);
                 sim.sleep(ms(100)).await;
             }
-            sim.expect(FAILOVER, "it is full", || duty(sim, A) == Duty::Full).await;
-            sim.expect_throughout(FOR_GOOD, "it stays full", || duty(sim, A) == Duty::Full).await;
+            sim.expect(FAILOVER, "it is full", || broker_state(sim, A) == BrokerState::Full).await;
+            sim.expect_throughout(FOR_GOOD, "it stays full", || broker_state(sim, A) == BrokerState::Full)
+                .await;
             traffic.stop(sim);
         });
     }
@@ -456,7 +474,7 @@ fn the_record_says_that_a_disk_is_full_although_its_reads_hang() {
 
 /// With two copies it has only one peer, whose complaints count for nothing.
 #[test]
-fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
+fn a_leader_whose_wal_is_in_time_only_now_and_then_is_replaced() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let load = sim.spawn(async move |_| {
@@ -466,9 +484,9 @@ fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
         });
         let fault = sim.spawn(async |sim| {
             loop {
-                sim.delay_jobs(A, JobKind::Journal, secs(2));
+                sim.delay_jobs(A, JobKind::Wal, secs(2));
                 sim.sleep(ms(1900)).await;
-                sim.delay_jobs(A, JobKind::Journal, ms(0));
+                sim.delay_jobs(A, JobKind::Wal, ms(0));
                 sim.sleep(ms(100)).await;
             }
         });

@@ -115,7 +115,7 @@ fn starved_voters_replace_and_fence_a_dead_leader() {
 }
 
 #[test]
-fn a_leader_whose_journal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved() {
+fn a_leader_whose_wal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved() {
     for (wait, count) in [(ms(140), 1), (ms(500), 1), (ms(140), 5), (ms(300), 5), (ms(700), 5)] {
         apart(async move |sim| {
             let voters = voters::<5>(sim).await;
@@ -123,9 +123,10 @@ fn a_leader_whose_journal_hangs_is_demoted_although_the_controller_or_every_vote
             let starvation = Starvation { wait, per_kilobyte: ms(400) };
             voters[..count].iter().for_each(|&voter| sim.starve(voter, Some(starvation)));
             sim.sleep(secs(10)).await;
-            sim.delay_jobs(A, JobKind::Journal, HANG);
+            sim.delay_jobs(A, JobKind::Wal, HANG);
             producer.enqueue(1).await;
-            let is_demoted = || sim.image().duty(A).is_some_and(|duty| duty.is_demoted());
+            let is_demoted =
+                || sim.image().broker_state(A).is_some_and(|broker_state| broker_state.is_demoted());
             sim.expect(FAILOVER, "it is demoted", is_demoted).await;
         });
     }
@@ -276,7 +277,7 @@ fn a_hung_disk_is_found_in_six_seconds_by_witnesses_whose_own_syncs_are_late_now
         tasks.push(sim.spawn(async |sim| {
             sim.sleep(ms(1900)).await;
             for delay in [ms(900), ms(0), ms(900), ms(0)] {
-                sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, delay));
+                sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, delay));
                 sim.sleep(ms(800)).await;
             }
         }));

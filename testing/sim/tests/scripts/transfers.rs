@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::marks::times_reached;
-use shoal_metadata::Standing;
+use shoal_metadata::ReplicaState;
 use shoal_sim::{BadLink, Drive, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
@@ -38,7 +38,7 @@ fn end_at_c(sim: &Sim, partition: &TopicPartition) -> i64 {
 }
 
 async fn is_back(sim: &Sim, partition: &TopicPartition, within: Duration) {
-    sim.expect(within, "it is back", || standing(sim, partition, C) == Standing::Trusted).await;
+    sim.expect(within, "it is back", || replica_state(sim, partition, C) == ReplicaState::Trusted).await;
     assert_eq!(sim.batches_on_disk(C, partition), sim.batches_on_disk(B, partition));
 }
 

@@ -27,7 +27,7 @@ fn a_voter_that_forgot_an_entry_helps_elect_nobody_who_lacks_it() {
         sim.isolate(&[leader, witness]);
         sim.restore(&copy, Drive::BOTH);
         sim.start(forgetful);
-        sim.mend(&[forgetful], &[p, q]);
+        sim.repair(&[forgetful], &[p, q]);
         let majority = [forgetful, p, q];
         let none_leads = || !majority.iter().any(|&voter| is_controller(sim, voter));
         sim.expect_throughout(FOR_GOOD, "none of them is elected", none_leads).await;
@@ -35,7 +35,7 @@ fn a_voter_that_forgot_an_entry_helps_elect_nobody_who_lacks_it() {
         assert!(sim.has_heard(p, forgetful) && sim.has_heard(forgetful, q));
 
         sim.cut_power(leader);
-        sim.mend(&[witness], &majority);
+        sim.repair(&[witness], &majority);
         sim.expect(FAILOVER, "all learn of x", || sim.belief_of(p).image.topic_named("x").is_some()).await;
     });
 }
@@ -57,7 +57,7 @@ fn a_voter_that_forgot_its_vote_elects_no_second_leader_in_that_term() {
         sim.restore(copy, Drive::BOTH);
         sim.sleep(FOR_GOOD).await;
         sim.start(forgetful);
-        sim.mend(&[old], &[forgetful]);
+        sim.repair(&[old], &[forgetful]);
         sim.expect(FAILOVER, "they meet", || sim.has_heard(old, forgetful)).await;
         assert!([old, forgetful].iter().all(|&voter| sim.belief_of(voter).quorum.term == term - 1));
         let none_leads = || !is_controller(sim, old) && !is_controller(sim, forgetful);
@@ -73,7 +73,7 @@ fn a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout()
             way.prepare(sim).await;
             let [old, rest @ ..] = voters::<5>(sim).await;
             sim.isolate(&[old]);
-            // A broker asks for the topic of groups by itself, and so without an echo.
+            // A broker asks for the topic of groups by itself, and so without a read index.
             let first_use = FindCoordinatorRequest::default().with_key("any".into());
             sim.connect(old).call(&first_use, 3, ms(100)).await.unwrap();
             sim.sleep(ms(100)).await;
@@ -86,7 +86,7 @@ fn a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout()
                 rest.iter().all(|&voter| sim.has_heard(voter, old) && reach(sim, voter) < reach(sim, old))
             );
             sim.cut_power(old);
-            sim.mend(&rest, &rest);
+            sim.repair(&rest, &rest);
             sim.within(FAILOVER, "the rest decide again", sim.create_partition("t", &rest[..3])).await;
             sim.heal();
             sim.settle().await;

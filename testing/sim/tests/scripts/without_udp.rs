@@ -1,7 +1,7 @@
 //! Where a firewall drops UDP between brokers, the witnesses do by TCP all that they did before.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Duty;
+use shoal_metadata::BrokerState;
 use shoal_sim::{Cut, JobKind, Setup, Sim, ms, script, secs};
 use shoal_status::Health;
 
@@ -35,12 +35,12 @@ fn a_fenced_broker_returns_while_udp_is_cut() {
 }
 
 #[test]
-fn a_leader_whose_journal_crawls_is_demoted_while_udp_is_cut() {
+fn a_leader_whose_wal_crawls_is_demoted_while_udp_is_cut() {
     script(Setup::of(3), async |sim| {
         let [controller, leader, follower] = voters::<3>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[leader, follower, controller]).await;
         block_udp(sim).await;
-        sim.delay_jobs(leader, JobKind::Journal, ms(2500));
+        sim.delay_jobs(leader, JobKind::Wal, ms(2500));
         producer.enqueue(1).await;
         sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != leader))
             .await;
@@ -57,7 +57,8 @@ fn a_cut_of_udp_costs_nobody_anything_and_shows_in_the_status_while_it_lasts() {
         apart(async move |sim| {
             let (partition, _) = written(sim, "t", &[A, B, C]).await;
             let state = || (sim.controller(), sim.state_of(&partition).unwrap().version);
-            let (before, serves) = (state(), |broker| sim.image().duty(broker) == Some(Duty::Serving));
+            let (before, serves) =
+                (state(), |broker| sim.image().broker_state(broker) == Some(BrokerState::Serving));
             let is_calm = || state() == before && sim.brokers().into_iter().all(serves);
             sim.filter(&from, &to, Cut::Udp);
             sim.expect_throughout(FOR_GOOD, "nothing happens", is_calm).await;

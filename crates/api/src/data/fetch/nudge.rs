@@ -15,7 +15,7 @@ use shoal_base::{BrokerId, Moment, earliest, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::FetchResponse;
 use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
-use shoal_metadata::{Delta, Duty, Image};
+use shoal_metadata::{BrokerState, Delta, Image};
 use uuid::Uuid;
 
 use crate::ConnectionId;
@@ -54,7 +54,7 @@ impl Nudges {
         if delta.brokers.is_empty() && !delta.everything {
             return;
         }
-        let fenced = image.brokers().filter(|broker| broker.health.duty == Duty::Fenced);
+        let fenced = image.brokers().filter(|broker| broker.health.broker_state == BrokerState::Fenced);
         let fenced = BTreeSet::from_iter(fenced.map(|broker| broker.id()));
         if self.fenced.as_ref().is_some_and(|before| !fenced.is_subset(before)) {
             let allowed_at = self.last_round.map_or(now, |(began, gap)| now.max(began + gap));

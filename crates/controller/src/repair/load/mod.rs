@@ -1,14 +1,14 @@
 //! Balancing by load: when to begin, and when to stop.
 //!
 //! Leaders report their partitions' traffic, and a cheap review compares each broker with its share. An episode of
-//! balancing begins only when one broker has been pressed in every review for a while, so a burst begins none. It
+//! balancing begins only when one broker has been hot in every review for a while, so a burst begins none. It
 //! aims much closer than it takes to begin one, and plans on the average since the pressure began. An episode ends
 //! when no move helps, or when the load has changed under it.
 
+mod load_model;
 mod pressure;
 mod round;
 mod samples;
-mod scales;
 mod veto;
 mod weight;
 
@@ -16,12 +16,12 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, earliest, mark};
-use shoal_metadata::{Broker, Image, Motion, Partition, Standing, Task, UsageReport};
+use shoal_metadata::{Broker, Image, Partition, ReassignmentRole, ReplicaState, Task, UsageReport};
 
+use self::load_model::{BrokerLoad, LoadModel};
 use self::pressure::Pressure;
 use self::round::{Reach, Round};
 pub use self::samples::Samples;
-use self::scales::{Pan, Scales};
 pub use self::veto::Veto;
 use self::weight::Measure;
 use super::Alarm;
@@ -30,8 +30,8 @@ use crate::budget::{self, Reaction};
 use crate::draft::Draft;
 use crate::words;
 
-/// Brokers report at their checkups, and so no more often than this.
-const CHECKUP: Duration = Duration::from_millis(500);
+/// Brokers report at their health checks, and so no more often than this.
+const HEALTH_CHECK: Duration = Duration::from_millis(500);
 /// Replicas wait while leaders' moves help, but only for this many periods. Leadership passes only between brokers
 /// that share a partition, so in a large cluster it spreads too slowly from a whole neighbourhood of busy brokers.
 const LEADERS_ONLY_PERIODS: u32 = 3;
@@ -94,16 +94,16 @@ impl LoadBalancer {
         if self.review_at.take_if(|at| *at <= now).is_none() {
             return false;
         }
-        let scales = Scales::new(now, image, samples, |sample| sample.latest);
-        self.is_loaded = !scales.is_light();
+        let load_model = LoadModel::new(now, image, samples, |sample| sample.latest);
+        self.is_loaded = !load_model.is_light();
         self.growing_since.take_if(|_| !self.is_loaded);
-        let takers = scales.pans.iter().filter(|pan| pan.can_take).count();
+        let takers = load_model.broker_loads.iter().filter(|broker_load| broker_load.can_take).count();
         let has_new_takers = mem::replace(&mut self.takers, takers) < takers;
         if has_new_takers {
             self.pressure.accept_nothing();
         }
 
-        let is_new = self.pressure.observe(now, &scales);
+        let is_new = self.pressure.observe(now, &load_model);
         if let Some(episode) = &mut self.episode {
             episode.is_outdated |= self.pressure.has_shifted(now, episode.began);
             return false;
@@ -111,16 +111,16 @@ impl LoadBalancer {
         if is_new {
             samples.restart_averages();
         }
-        self.episode = self.begin_episode(now, &scales);
+        self.episode = self.begin_episode(now, &load_model);
         self.episode.is_some() || has_new_takers && self.is_loaded
     }
 
-    fn begin_episode(&self, now: Moment, scales: &Scales) -> Option<Episode> {
+    fn begin_episode(&self, now: Moment, load_model: &LoadModel) -> Option<Episode> {
         let has_grown = self.growing_since.is_some_and(|since| now - since >= self.pressure.patience());
-        let (reason, for_leaders) = match self.pressure.worst(now, scales) {
-            Some((pan, measure)) => {
-                let finding = measure.describe(pan.load[measure], pan.share[measure]);
-                (format!("broker {} {finding}", pan.id), measure.is_of_leaders())
+        let (reason, for_leaders) = match self.pressure.worst(now, load_model) {
+            Some((broker_load, measure)) => {
+                let finding = measure.describe(broker_load.load[measure], broker_load.share[measure]);
+                (format!("broker {} {finding}", broker_load.id), measure.is_of_leaders())
             }
             None if has_grown => ("brokers were added, and traffic is still uneven".to_owned(), true),
             None => return None,
@@ -160,21 +160,21 @@ impl LoadBalancer {
         }
         if !self.is_loaded && self.episode.is_none() {
             // A new controller must not take a cluster for idle because it has heard nothing yet.
-            let informed_at = draft.history.term_began + UsageReport::period(&image).max(CHECKUP) * 4;
+            let informed_at = draft.history.term_began + UsageReport::period(&image).max(HEALTH_CHECK) * 4;
             let was_balanced = || image.partitions().any(|(_, partition)| partition.load_leader.is_some());
             let must_wait = now < informed_at && was_balanced() && !alarm.has_passed(informed_at);
             return if must_wait { Veto::All } else { Veto::Light };
         }
-        let mut scales = Scales::new(now, &image, samples, |sample| sample.average);
-        for (pan, broker) in scales.pans.iter_mut().zip(image.brokers()) {
-            pan.serves &= alarm.is_steady(draft, broker, Task::FillGap);
-            pan.can_take &= pan.serves;
+        let mut load_model = LoadModel::new(now, &image, samples, |sample| sample.average);
+        for (broker_load, broker) in load_model.broker_loads.iter_mut().zip(image.brokers()) {
+            broker_load.serves &= alarm.is_steady(draft, broker, Task::FillGap);
+            broker_load.can_take &= broker_load.serves;
         }
         if let Some(episode) = self.episode.take_if(|episode| alarm.has_passed(episode.next_round)) {
-            self.episode = self.play_round(episode, draft, mover, samples, &mut scales);
+            self.episode = self.play_round(episode, draft, mover, samples, &mut load_model);
             self.episode.iter().for_each(|episode| _ = alarm.has_passed(episode.next_round));
         }
-        Veto::Loaded { samples, scales, is_growing: self.growing_since.is_some() }
+        Veto::Loaded { samples, load_model, is_growing: self.growing_since.is_some() }
     }
 
     /// Returns the episode unless it is over.
@@ -184,12 +184,13 @@ impl LoadBalancer {
         draft: &mut Draft,
         mover: &mut Mover,
         samples: &Samples,
-        scales: &mut Scales,
+        load_model: &mut LoadModel,
     ) -> Option<Episode> {
         let (now, image) = (draft.now(), draft.image().clone());
         let (settings, period) = (image.settings(), UsageReport::period(&image));
-        let is_pressed_as_leader = |pan: &Pan| pan.pressure(None).is_some_and(Measure::is_of_leaders);
-        if self.growing_since.is_some() || scales.pans.iter().any(is_pressed_as_leader) {
+        let is_hot_as_leader =
+            |broker_load: &BrokerLoad| broker_load.pressure(None).is_some_and(Measure::is_of_leaders);
+        if self.growing_since.is_some() || load_model.broker_loads.iter().any(is_hot_as_leader) {
             episode.measures = &Measure::ALL;
         }
         let measures = if settings.balance_leaders { episode.measures } else { Measure::OF_REPLICAS };
@@ -205,7 +206,7 @@ impl LoadBalancer {
             if episode.is_outdated || is_early {
                 break;
             }
-            let mut round = Round::new(&image, samples, scales, mover, reach);
+            let mut round = Round::new(&image, samples, load_model, mover, reach);
             if measures.contains(&Measure::Requests) {
                 moves.leaders = round.move_leaders(draft);
             }
@@ -237,11 +238,11 @@ impl LoadBalancer {
 
         if episode.moves != LoadMoves::default() {
             mark!("controller: balancing by load comes to an end");
-            draft.note(summary(&episode, scales));
+            draft.note(summary(&episode, load_model));
         }
         // What could not be moved only because the cluster is still settling must be tried again.
-        if !episode.is_outdated && !must_yield && !is_settling(&image, scales) {
-            self.pressure.accept(now, scales);
+        if !episode.is_outdated && !must_yield && !is_settling(&image, load_model) {
+            self.pressure.accept(now, load_model);
         }
         self.pressure.restart();
         self.growing_since = None;
@@ -251,45 +252,51 @@ impl LoadBalancer {
 
 /// Whether the latest reports show the broker with over twice its share of some traffic, and noticeably so.
 pub fn is_swamped(now: Moment, image: &Image, samples: &Samples, id: BrokerId) -> bool {
-    let scales = Scales::new(now, image, samples, |sample| sample.latest);
-    scales.pans.iter().any(|pan| pan.id == id && pan.is_swamped())
+    let load_model = LoadModel::new(now, image, samples, |sample| sample.latest);
+    load_model.broker_loads.iter().any(|broker_load| broker_load.id == id && broker_load.is_swamped())
 }
 
 /// Whether a live broker is catching up, or a lost one's replicas are being rebuilt. Both need the same bandwidth
 /// as a move, and matter more.
 fn is_restoring_copies(image: &Image) -> bool {
     image.partitions().any(|(_, partition)| {
-        let mut lagging = partition.replicas.iter().filter(|replica| replica.standing != Standing::Trusted);
-        lagging.any(|replica| match replica.motion {
-            Motion::Staying => {
+        let mut lagging =
+            partition.replicas.iter().filter(|replica| replica.replica_state != ReplicaState::Trusted);
+        lagging.any(|replica| match replica.reassignment_role {
+            ReassignmentRole::Staying => {
                 image.broker(replica.broker).is_some_and(|broker| broker.may(Task::StayInSync))
             }
-            Motion::Leaving => true,
-            Motion::Arriving => false,
+            ReassignmentRole::Leaving => true,
+            ReassignmentRole::Arriving => false,
         })
     })
 }
 
 /// Whether a broker has only just returned, or a leadership is about to go back to its preferred replica.
-fn is_settling(image: &Image, scales: &Scales) -> bool {
+fn is_settling(image: &Image, load_model: &LoadModel) -> bool {
     let is_in_service = |broker: &Broker| broker.may(Task::FillGap);
     let is_awaited = |partition: &Partition| {
         let preferred = partition.preferred().broker;
         partition.leader != Some(preferred) && image.broker(preferred).is_some_and(is_in_service)
     };
-    image.brokers().zip(&scales.pans).any(|(broker, pan)| is_in_service(broker) && !pan.serves)
+    image
+        .brokers()
+        .zip(&load_model.broker_loads)
+        .any(|(broker, broker_load)| is_in_service(broker) && !broker_load.serves)
         || image.settings().balance_leaders && image.partitions().any(|(_, partition)| is_awaited(partition))
 }
 
-fn summary(episode: &Episode, scales: &Scales) -> String {
+fn summary(episode: &Episode, load_model: &LoadModel) -> String {
     let (leaders, copies) =
         (words::count(episode.moves.leaders, "leader"), words::count(episode.moves.replicas, "copy"));
     let moved = format!("moved {leaders} and {copies} for their load");
     if episode.is_outdated {
         return format!("{moved}, and stopped because the load has changed");
     }
-    let open = scales.pans.iter().filter(|pan| pan.serves);
-    let ratios = open.map(|pan| pan.load[Measure::Requests] / pan.share[Measure::Requests].max(1.0));
+    let open = load_model.broker_loads.iter().filter(|broker_load| broker_load.serves);
+    let ratios = open.map(|broker_load| {
+        broker_load.load[Measure::Requests] / broker_load.share[Measure::Requests].max(1.0)
+    });
     let percent = (100.0 * ratios.fold(0.0, f32::max)).round();
     format!("{moved}; the busiest broker serves {percent}% of its share of requests")
 }

@@ -1,4 +1,4 @@
-//! Which brokers have been pressed for long enough to do something about it.
+//! Which brokers have been hot for long enough to do something about it.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -7,19 +7,19 @@ use std::time::Duration;
 use shoal_base::{BrokerId, HoldDown, Moment};
 use shoal_metadata::UsageReport;
 
-use super::scales::{Pan, Scales};
+use super::load_model::{BrokerLoad, LoadModel};
 use super::weight::{Measure, Weight};
 
 /// Pressure must last for this many of the shortest periods between reports, which is 15 s.
 const PATIENCE: f32 = 7.5;
 /// Patience doubles with each episode, up to this many times the least. It is restored by a calm of twice its length.
 const MOST_PATIENCE: u32 = 16;
-/// An imbalance that could not be mended is tried again after this long, even if nothing seems to have changed.
+/// An imbalance that could not be repaired is tried again after this long, even if nothing seems to have changed.
 const ACCEPTED_FOR: Duration = Duration::from_mins(30);
 
 #[derive(Default)]
 pub struct Pressure {
-    /// The brokers that every review has found pressed since that time.
+    /// The brokers that every review has found hot since that time.
     since: BTreeMap<BrokerId, (Moment, Measure)>,
     last_seen: Moment,
     /// By how much brokers were still off their shares when no move helped, and when that was. Without this,
@@ -30,15 +30,18 @@ pub struct Pressure {
 }
 
 impl Pressure {
-    /// Returns whether some broker is pressed now, after none was.
-    pub fn observe(&mut self, now: Moment, scales: &Scales) -> bool {
+    /// Returns whether some broker is hot now, after none was.
+    pub fn observe(&mut self, now: Moment, load_model: &LoadModel) -> bool {
         if now - self.accepted_at > ACCEPTED_FOR {
             self.accepted.clear();
         }
         let earlier = mem::take(&mut self.since);
-        for pan in &scales.pans {
-            if let Some(measure) = pan.pressure(self.accepted.get(&pan.id).copied()) {
-                self.since.insert(pan.id, (earlier.get(&pan.id).map_or(now, |&(since, _)| since), measure));
+        for broker_load in &load_model.broker_loads {
+            if let Some(measure) = broker_load.pressure(self.accepted.get(&broker_load.id).copied()) {
+                self.since.insert(
+                    broker_load.id,
+                    (earlier.get(&broker_load.id).map_or(now, |&(since, _)| since), measure),
+                );
                 self.last_seen = now;
             }
         }
@@ -52,14 +55,14 @@ impl Pressure {
         HoldDown { first: least_patience(), longest: least_patience() * MOST_PATIENCE }.after(self.relapses)
     }
 
-    /// Of the brokers whose pressure has lasted, the most loaded, and the measure in which it is pressed.
-    pub fn worst<'a>(&self, now: Moment, scales: &'a Scales) -> Option<(&'a Pan, Measure)> {
-        let lasting = scales.pans.iter().filter_map(|pan| {
-            let &(since, measure) = self.since.get(&pan.id)?;
-            (now - since >= self.patience()).then_some((pan, measure))
+    /// Of the brokers whose pressure has lasted, the most loaded, and the measure in which it is hot.
+    pub fn worst<'a>(&self, now: Moment, load_model: &'a LoadModel) -> Option<(&'a BrokerLoad, Measure)> {
+        let lasting = load_model.broker_loads.iter().filter_map(|broker_load| {
+            let &(since, measure) = self.since.get(&broker_load.id)?;
+            (now - since >= self.patience()).then_some((broker_load, measure))
         });
-        lasting.max_by_key(|&(pan, measure)| {
-            (measure.is_of_leaders(), (100.0 * pan.load[measure] / measure.noticeable()) as u64)
+        lasting.max_by_key(|&(broker_load, measure)| {
+            (measure.is_of_leaders(), (100.0 * broker_load.load[measure] / measure.noticeable()) as u64)
         })
     }
 
@@ -74,9 +77,11 @@ impl Pressure {
     }
 
     /// No move helps, so the pressure that remains counts again only once it has changed.
-    pub fn accept(&mut self, now: Moment, scales: &Scales) {
-        let excess = |pan: &Pan| (pan.id, Weight::from_fn(|measure| pan.excess(measure)));
-        self.accepted = scales.pans.iter().map(excess).collect();
+    pub fn accept(&mut self, now: Moment, load_model: &LoadModel) {
+        let excess = |broker_load: &BrokerLoad| {
+            (broker_load.id, Weight::from_fn(|measure| broker_load.excess(measure)))
+        };
+        self.accepted = load_model.broker_loads.iter().map(excess).collect();
         self.accepted_at = now;
     }
 

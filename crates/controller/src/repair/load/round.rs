@@ -1,13 +1,13 @@
 //! One round of moves: leaders, which cost nothing to move, and replicas, which have to be copied.
 
 use shoal_base::{PartitionId, mark};
-use shoal_metadata::{Image, Partition, Standing, Topic};
+use shoal_metadata::{Image, Partition, ReplicaState, Topic};
 
+use super::load_model::{LoadModel, Shift, TOLERANCE};
 use super::samples::Samples;
-use super::scales::{Scales, Shift, TOLERANCE};
 use super::weight::{Measure, Weight};
 use crate::draft::Draft;
-use crate::layout::{Seat, Seats};
+use crate::layout::{HostIndex, HostIndexes};
 use crate::repair::mover::{Mover, without};
 
 /// Each move makes a partition's clients retry, so one broker gives or takes only this many leaders in a round.
@@ -38,8 +38,8 @@ struct Candidate<'a> {
     id: PartitionId,
     partition: &'a Partition,
     weight: Weight,
-    group: Seats,
-    leader: Seat,
+    group: HostIndexes,
+    leader: HostIndex,
     /// A person chose its replicas, so only its leadership may move.
     pinned: bool,
     /// Or it must stay as it is for another reason.
@@ -47,19 +47,19 @@ struct Candidate<'a> {
 }
 
 /// A candidate, by its index, and its new leader.
-type Handover = (usize, Seat);
+type Handover = (usize, HostIndex);
 
 /// A candidate's replica goes from one seat to another, and its leadership ends up at `leader`.
 #[derive(Clone, Copy)]
 struct Relocation {
     index: usize,
-    from: Seat,
-    to: Seat,
-    leader: Seat,
+    from: HostIndex,
+    to: HostIndex,
+    leader: HostIndex,
 }
 
 pub struct Round<'a> {
-    scales: &'a mut Scales,
+    load_model: &'a mut LoadModel,
     candidates: Vec<Candidate<'a>>,
     /// By seat: the candidates that it leads, the heaviest first, and those that it holds.
     led: Vec<Vec<usize>>,
@@ -76,11 +76,11 @@ impl<'a> Round<'a> {
     pub fn new(
         image: &'a Image,
         samples: &Samples,
-        scales: &'a mut Scales,
+        load_model: &'a mut LoadModel,
         mover: &Mover,
         reach: Reach,
     ) -> Self {
-        let seats = scales.pans.len();
+        let seats = load_model.broker_loads.len();
         let least = TRIFLE * seats as f32 / image.partition_count().max(seats) as f32;
         let tolerance = if reach == Reach::Major { TOLERANCE } else { TOLERANCE_FOR_MINOR };
         let mut candidates = Vec::new();
@@ -90,16 +90,19 @@ impl<'a> Round<'a> {
                 let (weight, preferred) = (sample.average, partition.preferred().broker);
                 let is_at_rest = partition.leader == Some(preferred)
                     && !partition.is_moving()
-                    && partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
+                    && partition
+                        .replicas
+                        .iter()
+                        .all(|replica| replica.replica_state == ReplicaState::Trusted);
                 if !is_at_rest
-                    || scales.size(weight) < least
-                    || reach == Reach::Major && scales.is_minor(weight)
+                    || load_model.size(weight) < least
+                    || reach == Reach::Major && load_model.is_minor(weight)
                 {
                     continue;
                 }
                 let (group, leader) =
                     (mover.layout.seats(partition.brokers()), mover.layout.seats([preferred]));
-                if group.iter().all(|&seat| scales.pans[seat].serves) {
+                if group.iter().all(|&seat| load_model.broker_loads[seat].serves) {
                     let (leader, pinned) = (leader[0], topic.pinned.contains(&id.index));
                     candidates.push(Candidate { id, partition, weight, group, leader, pinned, moved: false });
                 }
@@ -112,9 +115,11 @@ impl<'a> Round<'a> {
         }
         for indexes in &mut led {
             // The bits of positive floats are in the same order as their values.
-            indexes.sort_by_cached_key(|&index| !scales.size(candidates[index].weight.of_leader()).to_bits());
+            indexes.sort_by_cached_key(|&index| {
+                !load_model.size(candidates[index].weight.of_leader()).to_bits()
+            });
         }
-        Self { scales, candidates, led, held, handovers: vec![0; seats], least, tolerance, effort: 0 }
+        Self { load_model, candidates, led, held, handovers: vec![0; seats], least, tolerance, effort: 0 }
     }
 
     /// Returns how many were moved.
@@ -148,65 +153,66 @@ impl<'a> Round<'a> {
     }
 
     /// Offers a move to each broker that is above its share, the furthest first. Returns how many took it.
-    fn pass(&mut self, measures: &[Measure], mut relieve: impl FnMut(&mut Self, Seat) -> bool) -> usize {
+    fn pass(&mut self, measures: &[Measure], mut relieve: impl FnMut(&mut Self, HostIndex) -> bool) -> usize {
         let mut givers: Vec<_> =
-            self.serving().map(|seat| (self.scales.excess(seat, measures), seat)).collect();
+            self.serving().map(|seat| (self.load_model.excess(seat, measures), seat)).collect();
         givers.retain(|&(excess, _)| excess > 0.0);
         givers.sort_by(|a, b| b.0.total_cmp(&a.0));
         givers.into_iter().filter(|&(_, seat)| self.effort < EFFORT && relieve(self, seat)).count()
     }
 
-    fn calls_for_move(&self, from: Seat, to: Seat, measures: &[Measure]) -> bool {
-        self.scales.calls_for_move(from, to, measures, self.tolerance)
+    fn calls_for_move(&self, from: HostIndex, to: HostIndex, measures: &[Measure]) -> bool {
+        self.load_model.calls_for_move(from, to, measures, self.tolerance)
     }
 
-    fn serving(&self) -> impl Iterator<Item = Seat> {
-        (0..self.scales.pans.len()).filter(|&seat| self.scales.pans[seat].serves)
+    fn serving(&self) -> impl Iterator<Item = HostIndex> {
+        (0..self.load_model.broker_loads.len()).filter(|&seat| self.load_model.broker_loads[seat].serves)
     }
 
     /// The leaderships that a broker could give away among its `heaviest`, and to whom.
-    fn handovers_from(&self, from: Seat, heaviest: usize) -> impl Iterator<Item = Handover> {
-        let has_turn = move |seat: Seat| self.handovers[seat] < LEADERS_PER_BROKER;
+    fn handovers_from(&self, from: HostIndex, heaviest: usize) -> impl Iterator<Item = Handover> {
+        let has_turn = move |seat: HostIndex| self.handovers[seat] < LEADERS_PER_BROKER;
         let free =
             self.led[from].iter().filter(move |&&index| has_turn(from) && self.may_change_leader(index));
         free.take(heaviest).flat_map(move |&index| {
             let takers = self.candidates[index]
                 .group
                 .iter()
-                .filter(move |&&to| to != from && has_turn(to) && self.scales.pans[to].can_take);
+                .filter(move |&&to| to != from && has_turn(to) && self.load_model.broker_loads[to].can_take);
             takers.map(move |&to| (index, to))
         })
     }
 
     fn may_change_leader(&self, index: usize) -> bool {
         let Candidate { moved, leader, weight, .. } = self.candidates[index];
-        !moved && !self.scales.pans[leader].is_stuck_with(weight.of_leader())
+        !moved && !self.load_model.broker_loads[leader].is_stuck_with(weight.of_leader())
     }
 
     fn shift_of(&self, (index, to): Handover) -> Shift {
         (self.candidates[index].leader, to, self.candidates[index].weight.of_leader())
     }
 
-    fn hand_over_one(&mut self, draft: &mut Draft, from: Seat) -> bool {
+    fn hand_over_one(&mut self, draft: &mut Draft, from: HostIndex) -> bool {
         self.effort += 2 * self.led[from].len();
         let best = best(self.handovers_from(from, usize::MAX), |handover @ (_, to)| {
             let shifts = [self.shift_of(handover), (from, to, Weight::default())];
             self.calls_for_move(from, to, Measure::OF_LEADERS)
-                .then(|| self.scales.gain(shifts, self.least))?
+                .then(|| self.load_model.gain(shifts, self.least))?
         });
         best.inspect(|&handover| self.hand_over(draft, handover)).is_some()
     }
 
     /// The taker of one leadership passes on another, to a third broker or back to the giver. This helps where
     /// partitions are too heavy to move singly, or where the giver shares none with the brokers that have room.
-    fn hand_over_two(&mut self, draft: &mut Draft, from: Seat) -> bool {
+    fn hand_over_two(&mut self, draft: &mut Draft, from: HostIndex) -> bool {
         self.effort += (2 * PAIRED_AMONG).pow(2);
         let pairs = self.handovers_from(from, PAIRED_AMONG).flat_map(|first @ (_, middle)| {
             self.handovers_from(middle, PAIRED_AMONG).map(move |second| [first, second])
         });
         let best = best(pairs, |pair @ [(_, middle), (_, last)]| {
             let to = if last == from { middle } else { last };
-            let gain = || self.scales.gain(pair.map(|handover| self.shift_of(handover)), LEAST_FOR_A_PAIR);
+            let gain =
+                || self.load_model.gain(pair.map(|handover| self.shift_of(handover)), LEAST_FOR_A_PAIR);
             self.calls_for_move(from, to, Measure::OF_LEADERS).then(gain)?
         });
         best.into_iter().flatten().for_each(|handover| self.hand_over(draft, handover));
@@ -215,12 +221,12 @@ impl<'a> Round<'a> {
 
     fn hand_over(&mut self, draft: &mut Draft, handover @ (index, to): Handover) {
         mark!("controller: a leader is moved for its load");
-        self.scales.apply(self.shift_of(handover));
+        self.load_model.apply(self.shift_of(handover));
         let candidate = &mut self.candidates[index];
         candidate.moved = true;
         self.handovers[candidate.leader] += 1;
         self.handovers[to] += 1;
-        let leader = Some(self.scales.pans[to].id);
+        let leader = Some(self.load_model.broker_loads[to].id);
         let after = Partition { leader, load_leader: leader, ..candidate.partition.clone() };
         draft.change(candidate.id, candidate.partition, after);
     }
@@ -230,14 +236,14 @@ impl<'a> Round<'a> {
         &mut self,
         draft: &mut Draft,
         mover: &mut Mover,
-        giver: Seat,
+        giver: HostIndex,
         measures: &[Measure],
     ) -> bool {
         if mover.is_saturated() {
             return false;
         }
         let takers = self.takers(mover);
-        self.effort += self.scales.pans.len() + self.held[giver].len() * takers.len();
+        self.effort += self.load_model.broker_loads.len() + self.held[giver].len() * takers.len();
         let for_leaders = measures.iter().any(|measure| measure.is_of_leaders());
         let options = self.held[giver].iter().flat_map(|&index| self.relocations(index, giver, &takers));
         let best = best(options, |relocation @ Relocation { index, from, to, leader }| {
@@ -246,7 +252,8 @@ impl<'a> Round<'a> {
                 || for_leaders && leader == to && self.calls_for_move(giver, to, Measure::OF_LEADERS);
             let is_possible =
                 is_called_for && mover.has_room(candidate.id, to) && !mover.is_shunned(candidate.id, to);
-            let gain = is_possible.then(|| self.scales.gain(self.shifts_of(relocation), self.least))??;
+            let gain =
+                is_possible.then(|| self.load_model.gain(self.shifts_of(relocation), self.least))??;
             // A taker that already shares partitions with the others needs no new links.
             let strangers = mover.layout.strangers(to, &without(&candidate.group, from));
             Some(gain / (candidate.weight[Measure::StoredBytes] + BYTES_OF_ANY_MOVE) / (4 + strangers) as f32)
@@ -254,23 +261,26 @@ impl<'a> Round<'a> {
         let Some(relocation @ Relocation { index, from, to, leader }) = best else { return false };
 
         mark!("controller: a replica is moved for its load");
-        self.shifts_of(relocation).into_iter().for_each(|shift| self.scales.apply(shift));
+        self.shifts_of(relocation).into_iter().for_each(|shift| self.load_model.apply(shift));
         let candidate = &mut self.candidates[index];
         candidate.moved = true;
-        let planned =
-            Partition { load_leader: Some(self.scales.pans[leader].id), ..candidate.partition.clone() };
+        let planned = Partition {
+            load_leader: Some(self.load_model.broker_loads[leader].id),
+            ..candidate.partition.clone()
+        };
         mover.replace(draft, candidate.id, &planned, from, to);
         true
     }
 
     /// The brokers that are furthest below their share as leaders, and those that are as holders of replicas.
-    fn takers(&self, mover: &Mover) -> Vec<Seat> {
+    fn takers(&self, mover: &Mover) -> Vec<HostIndex> {
         let mut takers = Vec::new();
         for measures in [Measure::OF_LEADERS, Measure::OF_REPLICAS] {
             let free = self.serving().filter(|&seat| {
-                self.scales.pans[seat].can_take && !mover.is_busy(seat) && !takers.contains(&seat)
+                self.load_model.broker_loads[seat].can_take && !mover.is_busy(seat) && !takers.contains(&seat)
             });
-            let mut free: Vec<_> = free.map(|seat| (self.scales.shortfall(seat, measures), seat)).collect();
+            let mut free: Vec<_> =
+                free.map(|seat| (self.load_model.shortfall(seat, measures), seat)).collect();
             free.sort_by(|a, b| b.0.total_cmp(&a.0));
             takers.extend(free.into_iter().take(TAKERS).map(|(_, seat)| seat));
         }
@@ -279,19 +289,27 @@ impl<'a> Round<'a> {
 
     /// The moves of one partition that would relieve the giver. A follower gives up its replica. A leader gives
     /// up its leadership to the new replica, which may take the place of any.
-    fn relocations(&self, index: usize, giver: Seat, takers: &[Seat]) -> impl Iterator<Item = Relocation> {
-        let (candidate, pans) = (&self.candidates[index], &self.scales.pans);
+    fn relocations(
+        &self,
+        index: usize,
+        giver: HostIndex,
+        takers: &[HostIndex],
+    ) -> impl Iterator<Item = Relocation> {
+        let (candidate, broker_loads) = (&self.candidates[index], &self.load_model.broker_loads);
         let leads = candidate.leader == giver;
         let is_free = !candidate.pinned && !candidate.moved && (!leads || self.may_change_leader(index));
         let leavers = candidate.group.iter().copied().filter(move |&from| {
-            is_free && (leads || from == giver) && !pans[from].is_stuck_with(candidate.weight.of_replica())
+            is_free
+                && (leads || from == giver)
+                && !broker_loads[from].is_stuck_with(candidate.weight.of_replica())
         });
         leavers.flat_map(move |from| {
-            let fits = move |&to: &Seat| {
-                let is_rack_free = candidate.group.iter().all(|&member| pans[member].rack != pans[to].rack);
-                (is_rack_free || pans[to].rack == pans[from].rack)
+            let fits = move |&to: &HostIndex| {
+                let is_rack_free =
+                    candidate.group.iter().all(|&member| broker_loads[member].rack != broker_loads[to].rack);
+                (is_rack_free || broker_loads[to].rack == broker_loads[from].rack)
                     && !candidate.group.contains(&to)
-                    && !pans[to].would_be_crowded(candidate.weight[Measure::StoredBytes])
+                    && !broker_loads[to].would_be_crowded(candidate.weight[Measure::StoredBytes])
             };
             let leader = move |to| if leads { to } else { candidate.leader };
             takers.iter().copied().filter(fits).map(move |to| Relocation {

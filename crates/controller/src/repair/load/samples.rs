@@ -58,7 +58,7 @@ impl Samples {
         let periods = MISSED_REPORTS + if report.has_traffic() { 0 } else { 2 * UsageReport::IDLE_PERIODS };
         let reporter = Reporter {
             incarnation: from.incarnation,
-            believed_until: now + UsageReport::period(image).max(super::CHECKUP) * periods,
+            believed_until: now + UsageReport::period(image).max(super::HEALTH_CHECK) * periods,
             disk: report.disk,
             noted: noted.unwrap_or(report.disk),
             stalled: report.stalled,

@@ -3,10 +3,10 @@
 use shoal_base::PartitionId;
 use shoal_metadata::Partition;
 
+use super::load_model::{LoadModel, TOLERANCE};
 use super::samples::Samples;
-use super::scales::{Scales, TOLERANCE};
 use super::weight::{Measure, Weight};
-use crate::layout::Seat;
+use crate::layout::HostIndex;
 use crate::repair::mover::Mover;
 
 /// A new broker needs its share of the minor partitions too, even if a few major ones came first. The episode that
@@ -22,7 +22,7 @@ pub enum Veto<'a> {
     Light,
     Loaded {
         samples: &'a Samples,
-        scales: Scales,
+        load_model: LoadModel,
         is_growing: bool,
     },
 }
@@ -34,8 +34,8 @@ impl Veto<'_> {
         mover: &Mover,
         id: PartitionId,
         partition: &Partition,
-        from: Seat,
-        to: Seat,
+        from: HostIndex,
+        to: HostIndex,
     ) -> bool {
         let (giver, taker) = (&mover.layout.hosts[from], &mover.layout.hosts[to]);
         // A new broker gets replicas even if all that it could take were once placed for their load.
@@ -45,7 +45,13 @@ impl Veto<'_> {
     }
 
     /// The same for a change of the preferred leader.
-    pub fn lets_leader_move(&mut self, id: PartitionId, partition: &Partition, from: Seat, to: Seat) -> bool {
+    pub fn lets_leader_move(
+        &mut self,
+        id: PartitionId,
+        partition: &Partition,
+        from: HostIndex,
+        to: HostIndex,
+    ) -> bool {
         self.lets(id, partition.load_leader.is_some(), from, to, Weight::of_leader)
     }
 
@@ -53,27 +59,29 @@ impl Veto<'_> {
         &mut self,
         id: PartitionId,
         is_spared: bool,
-        from: Seat,
-        to: Seat,
+        from: HostIndex,
+        to: HostIndex,
         part: impl Fn(Weight) -> Weight,
     ) -> bool {
         match self {
             Self::Off => true,
             Self::All => false,
             Self::Light => !is_spared,
-            Self::Loaded { samples, scales, is_growing } => {
+            Self::Loaded { samples, load_model, is_growing } => {
                 let shift = (from, to, part(samples.average(id)));
                 // A major partition moves only if that helps the load too, or each balance would keep
                 // making work for the other.
                 let helps = || {
-                    scales.calls_for_move(from, to, &Measure::ALL, TOLERANCE)
-                        && scales.gain([shift, (from, to, Weight::default())], 0.0).is_some()
+                    load_model.calls_for_move(from, to, &Measure::ALL, TOLERANCE)
+                        && load_model.gain([shift, (from, to, Weight::default())], 0.0).is_some()
                 };
                 let tolerance = if *is_growing { TOLERANCE_WHILE_GROWING } else { TOLERANCE / 2.0 };
-                let is_harmless = scales.is_minor(samples.average(id)) && scales.has_room(shift, tolerance);
-                let is_allowed = !is_spared && scales.pans[to].can_take && (is_harmless || helps());
+                let is_harmless =
+                    load_model.is_minor(samples.average(id)) && load_model.has_room(shift, tolerance);
+                let is_allowed =
+                    !is_spared && load_model.broker_loads[to].can_take && (is_harmless || helps());
                 if is_allowed {
-                    scales.apply(shift);
+                    load_model.apply(shift);
                 }
                 is_allowed
             }

@@ -11,7 +11,7 @@ use console::{StyledObject, style};
 use shoal_base::BrokerId;
 use shoal_client::Client;
 use shoal_metadata::words::{self, count, number};
-use shoal_status::{BrokerState, BrokerStatus, Health, Status};
+use shoal_status::{BrokerStatus, Health, ShownState, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -209,7 +209,7 @@ fn racks(status: &Status) -> Table {
     let mut table = Table::new(&["rack", ">brokers", ">leaders", ">copies", "state"]);
     for (rack, members) in racks {
         let total = |of: fn(&BrokerStatus) -> usize| number(members.iter().map(|broker| of(broker)).sum());
-        let states = BrokerState::ALL.into_iter().filter_map(|state| {
+        let states = ShownState::ALL.into_iter().filter_map(|state| {
             let n = members.iter().filter(|broker| broker.state == state).count();
             (n > 0).then(|| format!("{n} {}", coloured(state)))
         });
@@ -224,12 +224,12 @@ fn racks(status: &Status) -> Table {
     table
 }
 
-fn coloured(state: BrokerState) -> StyledObject<String> {
+fn coloured(state: ShownState) -> StyledObject<String> {
     let name = style(state.name().replace('_', " "));
     match state {
-        BrokerState::Up => name.green(),
-        BrokerState::Dead | BrokerState::Demoted => name.red(),
-        BrokerState::CatchingUp | BrokerState::Lagging | BrokerState::Full | BrokerState::Stopped => {
+        ShownState::Up => name.green(),
+        ShownState::Dead | ShownState::Demoted => name.red(),
+        ShownState::CatchingUp | ShownState::Lagging | ShownState::Full | ShownState::Stopped => {
             name.yellow()
         }
     }

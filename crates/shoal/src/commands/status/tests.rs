@@ -3,7 +3,8 @@
 use expect_test::expect;
 use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, Version, Versions};
 use shoal_metadata::{
-    Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, Unreadable, VoterStatus,
+    BrokerState, Delta, Endpoint, Partition, Record, Registration, ReplicaState, TopicConfig, Unreadable,
+    VoterStatus,
 };
 use shoal_status::Sample;
 
@@ -45,8 +46,8 @@ fn edit(sample: &mut Sample, change: impl Fn(PartitionId, &mut Partition)) {
     }
 }
 
-fn take_down(sample: &mut Sample, brokers: impl IntoIterator<Item = i32>, duty: Duty) {
-    apply(sample, brokers.into_iter().map(|id| Record::HealthChanged(BrokerId(id), duty.into())));
+fn take_down(sample: &mut Sample, brokers: impl IntoIterator<Item = i32>, broker_state: BrokerState) {
+    apply(sample, brokers.into_iter().map(|id| Record::HealthChanged(BrokerId(id), broker_state.into())));
     let image = sample.image.clone();
     edit(sample, |_, it| {
         it.leader = it.replicas.iter().map(|copy| copy.broker).find(|&id| image.is_live(id))
@@ -74,7 +75,7 @@ fn an_upgrade_names_the_brokers_that_it_awaits_and_then_its_last_step() {
 #[test]
 fn a_lost_rack_among_three_hundred_brokers() {
     let mut sample = cluster(300);
-    take_down(&mut sample, (1..300).step_by(3), Duty::Fenced);
+    take_down(&mut sample, (1..300).step_by(3), BrokerState::Fenced);
     expect![[r#"
         Degraded. Every partition takes writes, but with less to spare.
 
@@ -99,12 +100,12 @@ fn a_lost_rack_among_three_hundred_brokers() {
 #[test]
 fn partitions_that_refuse_writes() {
     let mut sample = cluster(6);
-    take_down(&mut sample, [3, 4], Duty::Fenced);
-    take_down(&mut sample, [1], Duty::Full);
+    take_down(&mut sample, [3, 4], BrokerState::Fenced);
+    take_down(&mut sample, [1], BrokerState::Full);
     apply(&mut sample, [Record::DrainingChanged(BrokerId(4), true)]);
     edit(&mut sample, |id, partition| {
         if id.index == 3 {
-            (partition.leader, partition.replicas[2].standing) = (None, Standing::Suspect);
+            (partition.leader, partition.replicas[2].replica_state) = (None, ReplicaState::Suspect);
         }
     });
     expect![[r#"
@@ -146,11 +147,11 @@ fn partitions_that_refuse_writes() {
 #[test]
 fn a_dead_voter_whose_process_has_exited_and_a_copy_that_nobody_has_vouched_for() {
     let mut sample = cluster(3);
-    take_down(&mut sample, [2], Duty::Fenced);
+    take_down(&mut sample, [2], BrokerState::Fenced);
     sample.quorum.anchors = vec![BrokerId(0), BrokerId(1)];
     edit(&mut sample, |id, partition| {
         if id.index == 0 {
-            partition.replicas[1].standing = Standing::Suspect;
+            partition.replicas[1].replica_state = ReplicaState::Suspect;
         }
     });
     expect![[r#"
@@ -169,11 +170,11 @@ fn a_dead_voter_whose_process_has_exited_and_a_copy_that_nobody_has_vouched_for(
 #[test]
 fn a_damaged_copy_is_named_and_takes_writes() {
     let mut sample = cluster(3);
-    take_down(&mut sample, [2], Duty::Stopped);
+    take_down(&mut sample, [2], BrokerState::Stopped);
     let damaged = PartitionId { topic: TopicId(0), index: 0 };
     edit(&mut sample, |id, partition| {
         if id == damaged {
-            partition.replicas[1].standing = Standing::Suspect;
+            partition.replicas[1].replica_state = ReplicaState::Suspect;
         }
     });
     let found = Unreadable { copies: 1, caught_up: vec![damaged], lost: Vec::new() };

@@ -19,7 +19,7 @@ const DELAY_US: u64 = 8;
 const CALLS: u64 = 16;
 const THREAD: u64 = 24;
 const CALLS_DELAYED: u64 = 40;
-const JOURNAL_BYTES_A_SECOND: u64 = 48;
+const WAL_BYTES_A_SECOND: u64 = 48;
 
 /// A delay that lasts until it is lifted.
 pub const HANG: Duration = Duration::from_secs(86_400);
@@ -52,7 +52,7 @@ pub(super) struct Shim {
 impl Shim {
     pub fn new(orders_path: PathBuf) -> Self {
         let orders = File::create_new(&orders_path).unwrap();
-        orders.set_len(JOURNAL_BYTES_A_SECOND + 8).unwrap();
+        orders.set_len(WAL_BYTES_A_SECOND + 8).unwrap();
         Self { orders_path, orders }
     }
 
@@ -91,9 +91,9 @@ impl Cluster {
     }
 
     /// Unlike a delay, this bounds how much the broker can take.
-    pub fn limit_journal(&self, broker: Broker, bytes_a_second: Option<i64>) {
+    pub fn limit_wal(&self, broker: Broker, bytes_a_second: Option<i64>) {
         note(format_args!("limit the journal of {broker} to {bytes_a_second:?} bytes a second"));
-        self.shim(broker).set(JOURNAL_BYTES_A_SECOND, bytes_a_second.unwrap_or(0));
+        self.shim(broker).set(WAL_BYTES_A_SECOND, bytes_a_second.unwrap_or(0));
     }
 
     /// Counts the calls that have been delayed, so that a test can tell that its fault took hold.

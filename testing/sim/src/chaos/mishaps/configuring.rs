@@ -63,7 +63,7 @@ impl Blow {
         match way {
             0 => deaf.iter().for_each(|&broker| sim.resume(broker)),
             1 => deaf.iter().for_each(|&broker| sim.delay_metadata(broker, Duration::ZERO)),
-            _ => sim.mend(&deaf, &sim.all_but(&deaf)),
+            _ => sim.repair(&deaf, &sim.all_but(&deaf)),
         }
     }
 }

@@ -24,14 +24,14 @@ impl Blow {
         self.delay_jobs_of(&self.sim.brokers(), delay).await;
     }
 
-    pub(super) async fn slow_journal(&mut self) {
+    pub(super) async fn slow_wal(&mut self) {
         let delay = self.dice.span(ms(100), ms(400));
-        self.delay_kind_of(&[self.victim], JobKind::Journal, delay).await;
+        self.delay_kind_of(&[self.victim], JobKind::Wal, delay).await;
     }
 
-    pub(super) async fn delay_every_journal(&mut self) {
+    pub(super) async fn delay_every_wal(&mut self) {
         let delay = self.dice.span(ms(700), secs(5));
-        self.delay_kind_of(&self.sim.brokers(), JobKind::Journal, delay).await;
+        self.delay_kind_of(&self.sim.brokers(), JobKind::Wal, delay).await;
     }
 
     pub(super) async fn hang_segments(&mut self) {
@@ -240,14 +240,14 @@ impl Blow {
         sim.start(voter);
         self.lasts += secs(1);
         self.hold().await;
-        sim.mend(&[voter], &unheard);
+        sim.repair(&[voter], &unheard);
     }
 
     /// Nothing more is written to the partition, so its leader lacks only the deletion, and may be elected again.
     pub(super) async fn forget_a_deletion(&mut self) {
         let (sim, name) = (self.sim.clone(), format!("idle{}", self.dice.seed() % 1_000_000_000));
         let config = vec![("retention.ms", "300".to_owned())];
-        let topic = NewTopic { name, partitions: 1, copies: self.least_copies, config };
+        let topic = NewTopic { name, partitions: 1, copies: self.min_copies, config };
         let partition = &sim.create_topic(&topic).await[0];
         sim.producer(partition).await.write().await;
         let Some(leader) = sim.leader_of(partition) else { return };

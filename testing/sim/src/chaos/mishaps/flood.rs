@@ -77,7 +77,7 @@ impl Blow {
     async fn give_a_topic(&mut self, has_logins: bool) -> String {
         let (sim, name) = (&self.sim, format!("flooded{}", self.dice.seed() % 1_000_000_000));
         let topic =
-            NewTopic { name: name.clone(), partitions: 1, copies: self.least_copies, config: Vec::new() };
+            NewTopic { name: name.clone(), partitions: 1, copies: self.min_copies, config: Vec::new() };
         let partitions = sim.create_topic(&topic).await;
         sim.world().checks.ledger.close(&name);
         if has_logins {

@@ -106,11 +106,11 @@ pub const MISHAPS: &[Mishap] = mishaps![
 pub const LINGERING: &[Mishap] = mishaps![
     8 "writes of segments hang, for long" hang_segments,
     4 "reads hang, for long" hang_reads,
-    4 "a journal is slow but not late, for long" slow_journal,
+    4 "a journal is slow but not late, for long" slow_wal,
     2 "a voter's metadata disk hangs, for long" hang_metadata,
     9 "one kind of disk work crawls or hangs, for long" delay_jobs,
     1 "every disk crawls, for long" delay_everyones_jobs,
-    2 "every journal crawls, for long" delay_every_journal,
+    2 "every journal crawls, for long" delay_every_wal,
     3 "metadata withheld, for long" withhold_metadata,
     9 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,
     3 "stutter, for long" stutter,
@@ -129,7 +129,7 @@ pub struct Blow {
     pub name: &'static str,
     pub victim: BrokerId,
     pub lasts: Duration,
-    pub least_copies: i16,
+    pub min_copies: i16,
     pub backups: Rc<RefCell<Vec<Backup>>>,
 }
 

@@ -52,7 +52,7 @@ impl Blow {
         let sides = self.dice.several(2, vec![vec![self.victim], others]);
         self.sim.cut_one_way(&sides[0], &sides[1]);
         self.hold().await;
-        self.sim.mend(&sides[0], &sides[1]);
+        self.sim.repair(&sides[0], &sides[1]);
     }
 
     /// Around the victim, between it and some or all of the replicas that it leads, or everywhere.
@@ -76,7 +76,7 @@ impl Blow {
             self.sim.filter(&sides[1], &sides[0], cut);
         }
         self.hold().await;
-        self.sim.mend(&sides[0], &sides[1]);
+        self.sim.repair(&sides[0], &sides[1]);
     }
 
     fn some_brokers(&mut self) -> Vec<BrokerId> {
@@ -88,7 +88,7 @@ impl Blow {
     async fn part(&self, one: &[BrokerId], other: &[BrokerId]) {
         self.sim.cut(one, other);
         self.hold().await;
-        self.sim.mend(one, other);
+        self.sim.repair(one, other);
     }
 
     pub(super) async fn reset_connections(&mut self) {

@@ -19,7 +19,7 @@ impl Blow {
     pub(super) async fn replace_a_topic(&mut self) {
         let (sim, name) = (&self.sim.clone(), format!("twice{}", self.dice.seed() % 1_000_000_000));
         let topic =
-            NewTopic { config: Vec::new(), ..draw_topic(&mut self.dice, name.clone(), self.least_copies) };
+            NewTopic { config: Vec::new(), ..draw_topic(&mut self.dice, name.clone(), self.min_copies) };
         let partition = sim.create_topic(&topic).await.remove(0);
         sim.sleep(ms(300)).await;
         let (image, bookmark) = (sim.image(), Bookmark { group: name.as_str().into(), partition });
@@ -37,7 +37,7 @@ impl Blow {
         }
         let replace = async {
             sim.delete_topic(&name).await;
-            while sim.create_again(sim.any_broker(), &name, self.least_copies).await.is_err() {
+            while sim.create_again(sim.any_broker(), &name, self.min_copies).await.is_err() {
                 sim.sleep(ms(100)).await;
             }
         };
@@ -48,7 +48,7 @@ impl Blow {
             }
         }
         if is_cut {
-            sim.mend(&replicas, &sim.all_but(&replicas));
+            sim.repair(&replicas, &sim.all_but(&replicas));
         } else {
             sim.delay_metadata(late, ms(0));
         }
@@ -56,7 +56,7 @@ impl Blow {
 
     async fn with_brief_topic(&mut self, meanwhile: impl AsyncFnOnce(&mut Self, &TopicPartition)) {
         let name = format!("brief{}", self.dice.seed() % 1_000_000_000);
-        let topic = draw_topic(&mut self.dice, name, self.least_copies);
+        let topic = draw_topic(&mut self.dice, name, self.min_copies);
         let (guests, partitions) = (Rc::<Crowd>::default(), self.sim.create_topic(&topic).await);
         partitions.iter().for_each(|partition| guests.gather_at(&self.sim, partition, ms(100)));
         meanwhile(self, &partitions[0]).await;
@@ -206,7 +206,7 @@ impl Blow {
 
     pub(super) async fn reassign(&mut self) {
         let Some(partition) = self.dice.pick_any(self.sim.partitions()) else { return };
-        let copies = self.dice.pick(&[self.least_copies, 2, 3, 3, 4]) as usize;
+        let copies = self.dice.pick(&[self.min_copies, 2, 3, 3, 4]) as usize;
         let replicas = self.dice.several(copies, self.sim.brokers());
         if self.sim.reassign(&partition, Some(&replicas)).await.is_ok() {
             self.count();

@@ -1,0 +1,396 @@
+//! Requests that wait for the controller. One is answered only when this broker's own image shows the
+//! outcome, so a client that creates a topic here can use it here at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use shoal_base::{Account, BrokerId, Moment, Now, Shares};
+use shoal_kafka_codec::{Encodable, ErrorCode};
+use shoal_metadata::{Acl, Admin, Author, Done, Fenced, FencingToken, Image, NewPartitions, Reply, Topic};
+
+use super::{named_twice, unconfirmed};
+use crate::alarms::Alarms;
+use crate::connections::{Connections, Responder};
+use crate::failure::Failure;
+use crate::fence::Probe;
+use crate::security::{Rights, audit};
+use crate::{ConnectionId, Output, topics};
+
+/// With the wait at the gate, less than clients wait by default, so that they hear why.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
+const MAX_STEPS: usize = 250_000;
+/// While the requests that wait take more memory than this, only those of users who have few are passed on.
+const MAX_MEMORY: usize = 64 << 20;
+/// Topics being created on first use, at one time.
+const MAX_FIRST_USES: usize = 256;
+
+/// What became of each step of a forwarded request, in order.
+pub(crate) struct Outcomes {
+    steps: std::vec::IntoIter<Result<(), Failure>>,
+    /// By all the steps together.
+    pub deleted_acls: Vec<Acl>,
+    /// The brokers that may not know of a password or a right that any step has taken away.
+    pub unheard: BTreeSet<BrokerId>,
+}
+
+impl Outcomes {
+    pub fn take(&mut self) -> Result<(), Failure> {
+        self.steps.next().expect("a response has an entry for each step")
+    }
+}
+
+type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
+
+struct ForwardedRequest {
+    /// If any step went to the controller.
+    audited: Option<Rights>,
+    account: Account,
+    fencing_token: Option<FencingToken>,
+    /// The steps that the controller has fenced, by token. They are sent again if the client is shown to be there.
+    fenced: Vec<(u64, Fenced)>,
+    /// A step that the controller has not answered shows a time-out.
+    outcomes: Vec<Result<(), Failure>>,
+    deleted_acls: Vec<Acl>,
+    unheard: BTreeSet<BrokerId>,
+    /// The tokens of its steps start here.
+    first_token: u64,
+    /// Its steps that the controller has yet to answer, and one more while it is held.
+    unanswered: usize,
+    held_until: Moment,
+    /// Of the first image that shows every success.
+    index: u64,
+    expires: Moment,
+    memory: usize,
+    finish: Finish,
+}
+
+#[derive(Default)]
+pub(crate) struct ForwardedRequests {
+    /// Tells the connections of this run from those of all others.
+    salt: u64,
+    forwarded_requests: BTreeMap<ConnectionId, ForwardedRequest>,
+    /// Whose forwarded request each unanswered token is part of.
+    tokens: BTreeMap<u64, ConnectionId>,
+    next_token: u64,
+    /// How many of those each user has.
+    steps: Shares<MAX_STEPS>,
+    /// What the requests of all the forwarded requests take.
+    memory: Shares<MAX_MEMORY>,
+    first_uses: BTreeMap<u64, Arc<str>>,
+    /// Forwarded requests that the controller has answered in full.
+    answered: Vec<ConnectionId>,
+    /// The same, if it has fenced some of their steps.
+    fenced: Vec<ConnectionId>,
+    alarms: Alarms,
+    holds: Alarms,
+    unsent: Vec<Output>,
+    /// The forwarded requests that the audit log has yet to tell of: their first tokens, and their steps in `unsent`.
+    untold: Vec<(Rights, u64, Range<usize>)>,
+}
+
+impl ForwardedRequests {
+    pub fn new(seed: u64) -> Self {
+        Self { salt: SmallRng::seed_from_u64(seed).random(), ..Self::default() }
+    }
+
+    /// Asks the controller for the steps that have not already failed, and then responds.
+    pub fn run<R: Encodable>(
+        &mut self,
+        now: Now,
+        to: Responder,
+        mut steps: Vec<Result<Admin, Failure>>,
+        response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
+    ) {
+        refuse_repeats(&mut steps);
+        let author = Author(self.salt ^ to.connection.0);
+        let fencing_token = to.read_index.map(|issued| FencingToken {
+            issued,
+            author,
+            present_at: to.present_at,
+            caller: to.rights.caller(),
+        });
+        if fencing_token.is_none() {
+            // Refusals too were worked out from an image that may be old.
+            steps.fill(Err(unconfirmed()));
+        }
+        let account = to.rights.account();
+        let fits = self.memory.total() <= MAX_MEMORY || to.memory <= self.memory.reserved(account);
+        let room = if fits { self.steps.room(account) } else { 0 };
+        for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
+            *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
+        }
+        let (connection, first_token, expires) = (to.connection, self.next_token, now.at + PATIENCE);
+        self.next_token += steps.len() as u64;
+        let unanswered = steps.iter().flatten().count();
+        // One that was refused outright does not wait, and must not take room from those who have rights.
+        let memory = if unanswered > 0 { to.memory } else { 0 };
+        self.memory.change(account, 0, memory);
+        self.steps.change(account, 0, unanswered);
+        let audited = (unanswered > 0).then(|| to.rights.clone());
+        let sent = self.unsent.len()..self.unsent.len() + unanswered;
+        self.untold.extend(audited.clone().map(|rights| (rights, first_token, sent)));
+        let outcomes = (first_token..).zip(steps).map(|(token, step)| {
+            self.unsent.push(Output::Admin { token, admin: step?, fencing_token: fencing_token.clone() });
+            self.tokens.insert(token, connection);
+            Err(timed_out())
+        });
+        let outcomes = outcomes.collect();
+        let finish: Finish =
+            Box::new(|image, outcomes, connections| connections.respond(to, &response(image, outcomes)));
+        self.forwarded_requests.insert(
+            connection,
+            ForwardedRequest {
+                audited,
+                account,
+                fencing_token,
+                fenced: Vec::new(),
+                outcomes,
+                deleted_acls: Vec::new(),
+                unheard: BTreeSet::new(),
+                first_token,
+                unanswered,
+                held_until: Moment::START,
+                index: 0,
+                expires,
+                memory,
+                finish,
+            },
+        );
+        self.alarms.set(expires, connection);
+        if unanswered == 0 {
+            self.answered.push(connection);
+        }
+    }
+
+    /// Keeps the forwarded request that has just begun from being answered before then, unless it was refused outright.
+    pub fn hold(&mut self, connection: ConnectionId, until: Moment) {
+        if let Some(forwarded_request) = self
+            .forwarded_requests
+            .get_mut(&connection)
+            .filter(|forwarded_request| forwarded_request.unanswered > 0)
+        {
+            (forwarded_request.unanswered, forwarded_request.held_until) =
+                (forwarded_request.unanswered + 1, until);
+            self.holds.set(until, connection);
+        }
+    }
+
+    /// Starts to create a topic with the cluster's defaults. Returns what to tell the client meanwhile.
+    pub fn create_on_first_use(&mut self, name: &Arc<str>) -> ErrorCode {
+        if !Topic::is_legal_name(name) {
+            return ErrorCode::InvalidTopicException;
+        }
+        if topics::is_internal(name) {
+            return ErrorCode::UnknownTopicOrPartition;
+        }
+        self.create_unasked(name, || {
+            let partitions = NewPartitions::Placed { count: None, copies: None };
+            Admin::CreateTopic { name: name.to_string(), partitions, config: BTreeMap::new() }
+        });
+        ErrorCode::LeaderNotAvailable
+    }
+
+    /// Nobody waits for the outcome: the client asks again, and so do we.
+    pub fn create_unasked(&mut self, name: &str, creation: impl FnOnce() -> Admin) {
+        if self.first_uses.len() < MAX_FIRST_USES && !self.first_uses.values().any(|other| **other == *name) {
+            self.first_uses.insert(self.next_token, name.into());
+            self.unsent.push(Output::Admin {
+                token: self.next_token,
+                admin: creation(),
+                fencing_token: None,
+            });
+            self.next_token += 1;
+        }
+    }
+
+    pub fn handle_image(&mut self, image: &Image) {
+        self.steps.set_users(image.access().most_users());
+        self.memory.set_users(image.access().most_users());
+    }
+
+    pub fn handle_reply(&mut self, token: u64, mut reply: Reply) {
+        self.first_uses.remove(&token);
+        let Some(connection) = self.tokens.remove(&token) else { return };
+        let forwarded_request = self
+            .forwarded_requests
+            .get_mut(&connection)
+            .expect("a forwarded request takes its tokens with it");
+        self.steps.change(forwarded_request.account, 1, 0);
+        forwarded_request
+            .fenced
+            .extend(reply.as_mut().err().and_then(|refusal| Some((token, *refusal.fenced.take()?))));
+        forwarded_request.outcomes[(token - forwarded_request.first_token) as usize] = reply
+            .map(|Done { index, deleted_acls, unheard }| {
+                forwarded_request.index = forwarded_request.index.max(index);
+                forwarded_request.deleted_acls.extend(deleted_acls);
+                forwarded_request.unheard.extend(unheard);
+            })
+            .map_err(Failure::from);
+        self.count_answer(connection);
+    }
+
+    fn count_answer(&mut self, connection: ConnectionId) {
+        let forwarded_request =
+            self.forwarded_requests.get_mut(&connection).expect("a forwarded request takes its hold with it");
+        forwarded_request.unanswered -= 1;
+        if forwarded_request.unanswered == 0 {
+            if forwarded_request.fenced.is_empty() { &mut self.answered } else { &mut self.fenced }
+                .push(connection);
+        }
+    }
+
+    /// The connection's client was still there after the decisions up to this index.
+    pub fn handle_present(&mut self, connection: ConnectionId, present_at: u64) {
+        let Some(forwarded_request) = self.forwarded_requests.get_mut(&connection) else { return };
+        self.steps.change(forwarded_request.account, 0, forwarded_request.fenced.len());
+        forwarded_request.unanswered += forwarded_request.fenced.len();
+        forwarded_request.fenced.sort_by_key(|&(token, _)| token);
+        for (token, fenced) in forwarded_request.fenced.drain(..) {
+            forwarded_request.outcomes[(token - forwarded_request.first_token) as usize] = Err(timed_out());
+            self.tokens.insert(token, connection);
+            let fencing_token = forwarded_request
+                .fencing_token
+                .clone()
+                .map(|fencing_token| FencingToken { present_at, ..fencing_token });
+            self.unsent.push(Output::Admin { token, admin: fenced.admin, fencing_token });
+        }
+    }
+
+    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand.
+    fn review_fenced(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
+        let fenced = self.forwarded_requests[&connection].fenced.iter();
+        let probes: Option<Vec<_>> = connections
+            .fence(connection)
+            .and_then(|fence| fenced.map(|(_, step)| fence.probe_for_change(now, step)).collect());
+        match probes.into_iter().flatten().reduce(Probe::and) {
+            Some(probe) => connections.probe(connection, probe),
+            None => self.answered.push(connection),
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Now,
+        image: &Image,
+        connections: &mut Connections,
+        outputs: &mut Vec<Output>,
+    ) {
+        for (rights, change, steps) in self.untold.drain(..) {
+            let steps = self.unsent[steps].iter().filter_map(|step| match step {
+                Output::Admin { token, admin, .. } => {
+                    Some(format!("({}) {}", token - change + 1, audit::describe(image, admin)))
+                }
+                _ => None,
+            });
+            rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(steps).join("; ")));
+        }
+        outputs.append(&mut self.unsent);
+        while let Some(connection) = self.holds.take_due(now.at) {
+            self.count_answer(connection);
+        }
+        while let Some(connection) = self.fenced.pop() {
+            self.review_fenced(now.at, connection, connections);
+        }
+        self.finish(image, connections, |it| it.next_visible(image).or_else(|| it.alarms.take_due(now.at)));
+    }
+
+    /// Answers the request that has just been handled if it was refused outright, so that its user is charged for the time.
+    pub fn answer_at_once(&mut self, connection: ConnectionId, image: &Image, connections: &mut Connections) {
+        let is_refused = |it: &Self| {
+            it.answered.last() == Some(&connection) && it.forwarded_requests[&connection].index == 0
+        };
+        self.finish(image, connections, |it| is_refused(it).then_some(connection));
+    }
+
+    fn finish(
+        &mut self,
+        image: &Image,
+        connections: &mut Connections,
+        next: impl Fn(&mut Self) -> Option<ConnectionId>,
+    ) {
+        while let Some(connection) = next(self) {
+            let mut forwarded_request =
+                self.forwarded_requests.remove(&connection).expect("a forwarded request ends once");
+            self.memory.change(forwarded_request.account, forwarded_request.memory, 0);
+            self.answered.retain(|&other| other != connection);
+            self.alarms.cancel(forwarded_request.expires, connection);
+            self.holds.cancel(forwarded_request.held_until, connection);
+            for (token, outcome) in (forwarded_request.first_token..).zip(&mut forwarded_request.outcomes) {
+                self.steps.change(
+                    forwarded_request.account,
+                    usize::from(self.tokens.remove(&token).is_some()),
+                    0,
+                );
+                if outcome.is_ok() && image.index < forwarded_request.index {
+                    *outcome = Err(timed_out());
+                }
+            }
+            if let Some(rights) = &forwarded_request.audited {
+                rights.audit(|| {
+                    format!(
+                        "is told of change {}: {}",
+                        forwarded_request.first_token,
+                        audit::sum_up(&forwarded_request.outcomes)
+                    )
+                });
+            }
+            let outcomes = Outcomes {
+                steps: forwarded_request.outcomes.into_iter(),
+                deleted_acls: forwarded_request.deleted_acls,
+                unheard: forwarded_request.unheard,
+            };
+            connections.cancel_probe(connection);
+            (forwarded_request.finish)(image, outcomes, connections);
+            if !forwarded_request.fenced.is_empty()
+                && connections.fence(connection).is_some_and(|it| it.has_backlog)
+            {
+                connections.hang_up(connection, "the requests behind a fenced one may be as old");
+            }
+        }
+    }
+
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        self.forwarded_requests.contains_key(&connection)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        shoal_base::earliest([self.alarms.next(), self.holds.next()])
+    }
+
+    fn next_visible(&self, image: &Image) -> Option<ConnectionId> {
+        self.answered
+            .iter()
+            .copied()
+            .find(|connection| self.forwarded_requests[connection].index <= image.index)
+    }
+}
+
+/// Four bytes of a request can name a partition, and a step takes a kilobyte on its way to the controller and
+/// back. So each partition gets one step, and a request's cost is bounded by what the cluster holds.
+fn refuse_repeats(steps: &mut [Result<Admin, Failure>]) {
+    let mut seen = BTreeSet::new();
+    for step in steps {
+        if let Ok(
+            Admin::DeleteRecords { partition, .. }
+            | Admin::Reassign { partition, .. }
+            | Admin::ElectPreferred(partition)
+            | Admin::ElectUnvouched(partition, _),
+        ) = step
+            && !seen.insert(*partition)
+        {
+            *step = Err(named_twice());
+        }
+    }
+}
+
+fn timed_out() -> Failure {
+    Failure::new(
+        ErrorCode::RequestTimedOut,
+        "This broker did not hear the outcome in time. The change may still take effect.",
+    )
+}

@@ -1,0 +1,69 @@
+//! What an admin request brings to the controller, so that it is neither obeyed too late nor for one who has lost the right.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::Moment;
+
+use crate::{Admin, Author, Image, Operation, ResourceKind};
+
+/// The moment of a read index, by the clock of the controller that gave it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub term: u64,
+    pub at: Moment,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencingToken {
+    /// The request had been sent before this.
+    pub issued: Issued,
+    pub author: Author,
+    /// Its client was still on this connection after the decisions up to this index had been made.
+    pub present_at: u64,
+    /// `None` is one whom no ACL binds.
+    pub caller: Option<Caller>,
+}
+
+/// A request that was not carried out, because it would undo what another connection has decided. See [`Fences`](crate::Fences).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced {
+    pub admin: Admin,
+    /// Of the latest such decision.
+    pub index: u64,
+    /// If it would delete a topic or its records, where another connection last deleted a topic of that name. Otherwise zero.
+    pub namesake_deleted_at: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub principal: String,
+    pub host: IpAddr,
+}
+
+impl Caller {
+    /// The kind of resource on which it lacks the right for this request, if any. A topic that is gone needs none, and is
+    /// found unknown.
+    pub fn lacks_right(&self, image: &Image, admin: &Admin) -> Option<ResourceKind> {
+        use Operation::*;
+        let lacks = |operation, kind, name: &str| {
+            (!image.access().allows(&self.principal, self.host, operation, kind, name)).then_some(kind)
+        };
+        let on_cluster = |operation| lacks(operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+        let on_topic = |operation, id| lacks(operation, ResourceKind::Topic, &image.topic(id)?.name);
+        match admin {
+            Admin::CreateTopic { name, .. } => {
+                on_cluster(Create).and(lacks(Create, ResourceKind::Topic, name))
+            }
+            Admin::DeleteTopic(topic) => on_cluster(Delete).and(on_topic(Delete, *topic)),
+            Admin::AddPartitions { topic, .. } => on_topic(Alter, *topic),
+            Admin::ConfigureTopic { topic, .. } | Admin::EditTopicLists { topic, .. } => {
+                on_topic(AlterConfigs, *topic)
+            }
+            Admin::DeleteRecords { partition, .. } => on_topic(Delete, partition.topic),
+            Admin::ConfigureCluster { .. } | Admin::ChangeQuotas { .. } => on_cluster(AlterConfigs),
+            Admin::Rehearse(admin) => self.lacks_right(image, admin),
+            _ => on_cluster(Alter),
+        }
+    }
+}

@@ -1,0 +1,443 @@
+//! The write-ahead log. While one frame is being synced, all later changes gather for the next.
+//!
+//! Two files take turns: a checkpoint starts the other one from its beginning, and on finishing frees
+//! this one. They grow by writing zeros ahead and are then overwritten for ever, since a sync that
+//! changes no file size costs a third as much. A frame full of large batches goes to a [`shared`] file instead.
+
+mod commit_record;
+mod frame;
+mod payload;
+mod reach;
+mod reader;
+mod replay;
+mod salvage;
+mod shared;
+mod wipe;
+mod write;
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Moment, PartitionId, Threshold, Version, mark, threshold};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
+
+use self::commit_record::CommitRecords;
+use self::payload::Payload;
+use self::reach::Reach;
+pub(crate) use self::replay::Replay;
+pub(crate) use self::salvage::salvage;
+use self::shared::Cursor;
+pub(crate) use self::shared::{SharedFile, Spot, Written};
+pub(crate) use self::wipe::Wipe;
+pub(crate) use self::write::Write;
+use crate::change::Change;
+use crate::limits::Limits;
+use crate::memo::Memo;
+use crate::trouble::Trouble;
+
+const FILES: [&str; 2] = ["journal-0", "journal-1"];
+const RETRY: Duration = Duration::from_millis(100);
+/// Another program may fill the disk while the WAL only overwrites, so the free space is watched anyway.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+const HINT_EVERY: Duration = Duration::from_secs(1);
+/// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
+/// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
+const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
+const LARGEST_KEPT_BUFFER: usize = 10 << 20;
+/// Two take turns, and large batches are in neither.
+const LARGEST_KEPT_PAYLOAD: usize = 2 << 20;
+
+/// A place in the order of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lsn(u64);
+
+/// Where a frame goes, and its number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    file: usize,
+    position: u64,
+    /// Where it goes if it is shared.
+    shared: Cursor,
+    number: u64,
+}
+
+impl Mark {
+    pub const FIRST: Self = Self { file: 0, position: 0, shared: Cursor::FIRST, number: 1 };
+
+    pub fn is_possible(self) -> bool {
+        let is_a_position = |position: u64| position.is_multiple_of(BLOCK as u64) && position < 1 << 62;
+        self.file < FILES.len()
+            && is_a_position(self.position)
+            && is_a_position(self.shared.position)
+            && self.shared.file.0 < 1 << 31
+            && (1..1 << 62).contains(&self.number)
+    }
+
+    pub fn frames_before(self) -> u64 {
+        self.number - 1
+    }
+
+    /// A replay from here reads no earlier shared file.
+    pub fn shared_file(self) -> SharedFile {
+        self.shared.file
+    }
+
+    fn after(self, frame_size: u64, is_shared: bool) -> Self {
+        match is_shared {
+            true => Self { shared: self.shared.after(frame_size), number: self.number + 1, ..self },
+            false => Self { position: self.position + frame_size, number: self.number + 1, ..self },
+        }
+    }
+
+    fn in_next_shared_file(self) -> Self {
+        Self { shared: self.shared.in_next_file(), ..self }
+    }
+
+    fn in_other_file(self) -> Self {
+        Self { file: 1 - self.file, position: 0, ..self }
+    }
+}
+
+struct Frame {
+    mark: Mark,
+    size: u64,
+    is_shared: bool,
+    needs_commit_record: bool,
+    payload: Payload,
+    weight: u64,
+    last: Lsn,
+}
+
+pub(crate) struct Wal {
+    limits: Limits,
+    next: Mark,
+    /// How much of each file has been written before.
+    prepared: [u64; 2],
+    /// How much of that may hold frames.
+    used: [u64; 2],
+    /// The last shared file whose name is known to be durable.
+    named: Option<SharedFile>,
+    /// Whether recovery could do without the file that `next` is not in.
+    other_is_free: bool,
+    /// The size to which the checkpoint in progress cuts that file.
+    shrinking: Option<u64>,
+    /// Whether each file was cut while the present write was in flight, which then takes it for longer than it is.
+    cut_meanwhile: [bool; 2],
+    /// The number of the last frame that was synced on this disk, or zero.
+    last_synced: u64,
+    /// The same, of the frames with records that this run has written.
+    last_with_records: u64,
+    /// Bytes of frames since the last checkpoint began.
+    length: u64,
+    gathering: Payload,
+    gathered_weight: u64,
+    /// For the frame that is gathering.
+    needs_commit_record: bool,
+    commit_records: CommitRecords,
+    /// The count of frames that the disk has been found to be short of, until its folder says so.
+    short_of: Option<u64>,
+    /// The active cluster version, and the least that the folder is marked with.
+    version: Version,
+    marked: Version,
+    /// Closed early by their size or by a checkpoint, or back from a full disk.
+    waiting: VecDeque<Frame>,
+    /// Of all that is gathering, waiting or in flight.
+    weight: u64,
+    in_flight: bool,
+    retry_at: Option<Moment>,
+    measure_at: Moment,
+    hint_at: Moment,
+    blocks: Blocks,
+    spare_payload: Vec<u8>,
+    written: Lsn,
+    synced: Lsn,
+}
+
+impl Wal {
+    pub fn new(limits: Limits, next: Mark, prepared: [u64; 2], other_is_free: bool, length: u64) -> Self {
+        Self {
+            limits,
+            next,
+            prepared,
+            used: prepared,
+            named: None,
+            other_is_free,
+            shrinking: None,
+            cut_meanwhile: [false; 2],
+            last_synced: next.number - 1,
+            last_with_records: 0,
+            length,
+            gathering: Payload::default(),
+            gathered_weight: 0,
+            needs_commit_record: false,
+            commit_records: CommitRecords::default(),
+            short_of: None,
+            version: Version::FIRST,
+            marked: Version::FIRST,
+            waiting: VecDeque::new(),
+            weight: 0,
+            in_flight: false,
+            retry_at: None,
+            measure_at: Moment::START,
+            hint_at: Moment::START + HINT_EVERY,
+            blocks: Blocks::default(),
+            spare_payload: Vec::new(),
+            written: Lsn::default(),
+            synced: Lsn::default(),
+        }
+    }
+
+    pub fn push(&mut self, id: PartitionId, change: &Change) {
+        self.gathered_weight += change.weight();
+        self.weight += change.weight();
+        self.gathering.push(id, change, self.limits.large_batch);
+        self.written.0 += 1;
+        if self.gathered_weight >= FRAME_WEIGHT.get() {
+            mark!("storage: a frame is closed by its size");
+            self.close_frame();
+        }
+    }
+
+    pub fn demand_commit_record(&mut self) {
+        self.needs_commit_record = true;
+    }
+
+    /// The next write says so first. A disk that had as many frames again would otherwise pass for one that never went back.
+    pub fn note_short_of(&mut self, frames: u64) {
+        self.short_of = Some(frames);
+    }
+
+    /// The next write marks the folder first.
+    pub fn set_version(&mut self, version: Version) {
+        self.version = version;
+    }
+
+    /// A checkpoint holds and counts the frames that it overtakes, so it must not come before that note or mark either.
+    pub fn may_be_overtaken(&self) -> bool {
+        self.short_of.is_none() && self.marked >= self.version || self.synced == self.written
+    }
+
+    pub fn written(&self) -> Lsn {
+        self.written
+    }
+
+    pub fn synced(&self) -> Lsn {
+        self.synced
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub fn unsynced_weight(&self) -> u64 {
+        self.weight
+    }
+
+    /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint
+    /// for all that is left of a store that has lost both.
+    pub fn has_begun(&self) -> bool {
+        self.last_synced > 0
+    }
+
+    /// How many frames are synced. It goes back only if the disk does.
+    pub fn frames(&self) -> u64 {
+        self.last_synced
+    }
+
+    pub fn last_frame_with_records(&self) -> u64 {
+        self.last_with_records
+    }
+
+    /// A copy of the folder has another. The file is never made anew for as long as the disk keeps its id.
+    pub fn birth(disk: &dyn Disk) -> Option<u64> {
+        disk.open_existing(FILES[0]).ok()?.birth()
+    }
+
+    /// Blocks. After this, a start knows that the last synced frame was whole.
+    pub fn note_reach(&self, disk: &dyn Disk) -> io::Result<()> {
+        let noted = Reach::among(&disk.list()?);
+        Reach::replace(disk, noted, noted.map(|_| Reach(self.last_synced)))
+    }
+
+    /// Whether whole frames are queueing for a shared file.
+    pub fn has_shared_backlog(&self) -> bool {
+        !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared)
+    }
+
+    /// Whether the last write found no room.
+    pub fn is_stuck(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.retry_at.filter(|_| !self.in_flight)
+    }
+
+    /// Whether a file is much longer than it would have to be on a full disk.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.prepared.iter().any(|&size| size > 2 * self.limits.last_resort())
+    }
+
+    /// Gives up most of the file that the checkpoint in progress will free, and returns its name and new size.
+    /// It must be cut only once that checkpoint is saved, and before the next one begins to use it again.
+    pub fn shrink_other_file(&mut self) -> (&'static str, u64) {
+        assert!(!self.other_is_free, "a checkpoint is in progress");
+        let other = 1 - self.next.file;
+        let kept = (self.limits.last_resort() / 2).next_multiple_of(BLOCK as u64);
+        (FILES[other], *self.shrinking.insert(self.prepared[other].min(kept)))
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used.iter().sum()
+    }
+
+    /// Returns its name too. Like a cut, the wipes must wait until the checkpoint in progress is saved.
+    pub fn wipe_other_file(&mut self) -> (&'static str, impl Iterator<Item = Wipe> + use<>) {
+        assert!(!self.other_is_free, "a checkpoint is in progress");
+        let (other, last_frame) = (1 - self.next.file, self.next.frames_before());
+        let end = mem::take(&mut self.used[other]).min(self.prepared[other]).next_multiple_of(BLOCK as u64);
+        let step = self.limits.wal_growth.next_multiple_of(BLOCK as u64);
+        let wipe = move |from| Wipe { name: FILES[other], blocks: from..end.min(from + step), last_frame };
+        (FILES[other], (0..end).step_by(step as usize).map(wipe))
+    }
+
+    pub fn first_unused_shared_file(&self) -> SharedFile {
+        self.in_unused_shared_file().shared_file()
+    }
+
+    /// No later frame goes to a shared file that has any now.
+    pub fn close_shared_file(&mut self) {
+        self.next = self.in_unused_shared_file();
+    }
+
+    /// A replay looks no further than the next file, so none is left empty.
+    fn in_unused_shared_file(&self) -> Mark {
+        if self.next.shared.position > 0 { self.next.in_next_shared_file() } else { self.next }
+    }
+
+    /// Returns where a replay would go on from a checkpoint of the present state.
+    pub fn begin_checkpoint(&mut self) -> Mark {
+        self.close_frame();
+        if mem::take(&mut self.other_is_free) {
+            mark!("storage: the WAL wraps");
+            self.next = self.next.in_other_file();
+        }
+        self.length = 0;
+        self.next
+    }
+
+    /// The checkpoint holds every change up to `covered`, even those that found no room here.
+    pub fn finish_checkpoint(&mut self, covered: Lsn) {
+        self.other_is_free = true;
+        if let Some(size) = self.shrinking.take() {
+            let other = 1 - self.next.file;
+            self.prepared[other] = size;
+            self.cut_meanwhile[other] = self.in_flight;
+        }
+        self.synced = self.synced.max(covered);
+    }
+
+    pub fn poll(&mut self, now: Moment, reserve: &Reserve, memo: &Memo) -> Option<Box<Write>> {
+        if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
+            return None;
+        }
+        while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
+            mark!("storage: a checkpoint overtakes a frame");
+            self.weight -= covered.weight;
+        }
+        if self.waiting.is_empty() {
+            self.close_frame();
+        }
+        let Some(frame) = self.waiting.pop_front() else {
+            self.retry_at = None;
+            return None;
+        };
+        self.in_flight = true;
+        let (prepared, blocks) = (self.prepared[frame.mark.file], mem::take(&mut self.blocks));
+        let (named, growth) = (self.named, self.limits.wal_growth);
+        let must_measure = self.measure_at <= now;
+        if must_measure {
+            self.measure_at = now + MEASURE_EVERY;
+        }
+        // A high watermark follows the last records of a log that falls quiet.
+        let must_hint =
+            if frame.payload.has_records { self.hint_at <= now } else { frame.payload.has_commit };
+        if must_hint {
+            self.hint_at = now + HINT_EVERY;
+        }
+        Some(Box::new(Write {
+            frame,
+            prepared,
+            named,
+            growth,
+            blocks,
+            reserve: reserve.clone(),
+            memo: memo.clone(),
+            last_resort: self.limits.last_resort(),
+            must_measure,
+            must_hint,
+            commit_records: self.commit_records,
+            short_of: self.short_of,
+            has_noted_shortness: false,
+            version: self.version,
+            marked: self.marked,
+            free_bytes: None,
+            reserve_bytes: None,
+            trouble: None,
+        }))
+    }
+
+    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
+        self.in_flight = false;
+        if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
+            self.prepared[write.frame.mark.file] = write.prepared;
+        }
+        let used = &mut self.used[write.frame.mark.file];
+        *used = write.frame.mark.after(write.frame.size, write.frame.is_shared).position.max(*used);
+        (self.named, self.commit_records, self.marked) = (write.named, write.commit_records, write.marked);
+        self.short_of.take_if(|_| write.has_noted_shortness);
+        if write.blocks.capacity() <= LARGEST_KEPT_BUFFER {
+            self.blocks = write.blocks;
+        }
+        if let Some(trouble) = write.trouble {
+            self.waiting.push_front(write.frame);
+            self.retry_at = Some(now + RETRY);
+            return Err(trouble);
+        }
+        (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
+        let Frame { mark, size, is_shared, mut payload, weight, last, .. } = write.frame;
+        if payload.has_records {
+            self.last_with_records = mark.number;
+        }
+        self.weight -= weight;
+        self.synced = self.synced.max(last);
+        self.spare_payload = payload.take_buffer();
+        self.spare_payload.clear();
+        self.spare_payload.shrink_to(LARGEST_KEPT_PAYLOAD);
+        Ok(Written { large: payload.large, shared_at: is_shared.then_some((mark.shared, size)) })
+    }
+
+    fn close_frame(&mut self) {
+        if self.gathering.is_empty() {
+            return;
+        }
+        let next = Payload::reusing(mem::take(&mut self.spare_payload));
+        let (mut payload, weight) =
+            (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
+        payload.close();
+        // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
+        let is_shared = self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits);
+        if is_shared && self.next.shared.position >= self.limits.shared_file {
+            mark!("storage: a shared file is full");
+            self.next = self.next.in_next_shared_file();
+        }
+        let (mark, size) = (self.next, frame::size_for(payload.len()));
+        let (needs_commit_record, last) = (mem::take(&mut self.needs_commit_record), self.written);
+        self.waiting.push_back(Frame { mark, size, is_shared, needs_commit_record, payload, weight, last });
+        self.next = mark.after(size, is_shared);
+        self.length += size;
+    }
+}

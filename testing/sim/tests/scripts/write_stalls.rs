@@ -1,0 +1,169 @@
+//! A leader that works, but so slowly that every write is overdue before it is done.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_sim::{BadLink, Cut, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
+use shoal_status::Health;
+use shoal_storage::Limits;
+
+use crate::cast::*;
+use crate::slow_brokers::Load;
+
+/// The longest time without an acknowledgement, for producers that each try one write once. A retry could be
+/// acknowledged at once, as one that is in the log already.
+pub async fn longest_write_stall(sim: &Sim, partition: &TopicPartition, time: Duration) -> Duration {
+    let (until, write_stall) = (sim.now() + time, Rc::new(Cell::new((sim.now(), Duration::ZERO))));
+    while sim.now() < until {
+        let (partition, write_stall) = (partition.clone(), Rc::clone(&write_stall));
+        sim.spawn(async move |sim| {
+            let mut producer = sim.producer(&partition).await;
+            producer.request_timeout = secs(5);
+            let Some(leader) = sim.leader_of(&partition) else { return };
+            if producer.try_write_at(leader).await.is_ok() {
+                write_stall.update(|(last, longest)| (sim.now(), longest.max(sim.now() - last)));
+            }
+        });
+        sim.sleep(ms(300)).await;
+    }
+    let (last, longest) = write_stall.get();
+    longest.max(sim.now() - last)
+}
+
+/// The controller of three leads a partition beside some load, and each sync of its WAL takes 400 ms, which is not late.
+fn slow_leader_is_replaced(network: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async move |sim| {
+        let brokers @ [leader, ..] = voters::<3>(sim).await;
+        let (partition, _) = written(sim, "t", &brokers).await;
+        let load = Load::placed(sim).await;
+        sim.delay_jobs(leader, JobKind::Wal, ms(400));
+        let fault = sim.spawn(async move |sim| network(&sim, leader).await);
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        println!("FIGURES {write_stall:.1?}");
+        assert!(write_stall <= FAILOVER, "no write was acknowledged for {write_stall:?}");
+        sim.cancel(fault);
+        load.stop(sim);
+    });
+}
+
+/// As TCP does when it loses many packets.
+async fn deliver_in_bursts(sim: &Sim, leader: BrokerId) {
+    let others = sim.all_but(&[leader]);
+    loop {
+        sim.filter(&[leader], &others, Cut::Tcp);
+        sim.filter(&others, &[leader], Cut::Tcp);
+        sim.sleep(secs(3)).await;
+        sim.repair(&[leader], &others);
+        sim.sleep(ms(300)).await;
+    }
+}
+
+#[test]
+fn a_slow_leader_whose_links_deliver_only_every_three_seconds_is_replaced() {
+    slow_leader_is_replaced(deliver_in_bursts);
+}
+
+/// Nothing is then held against it alone, until they recover.
+#[test]
+fn so_is_one_that_was_found_to_lag_while_its_peers_were_slow_too() {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
+        let [first, second, leader] = voters::<3>(sim).await;
+        let (partition, _) = written(sim, "t", &[leader, first, second]).await;
+        let load = Load::placed(sim).await;
+        let delay_peers =
+            |delay| [first, second].map(|it| sim.set_uplink(it, BadLink { delay, ..BadLink::default() }));
+        delay_peers(ms(140));
+        sim.sleep(secs(3)).await;
+        sim.set_uplink(leader, BadLink { bytes_per_second: Some(2500), ..BadLink::default() });
+        let lag = || sim.image().broker(leader).unwrap().health.broker_state.lag();
+        sim.expect(FAILOVER, "it lags beside slow peers", || lag().is_some_and(|it| !it.is_alone())).await;
+        delay_peers(Duration::ZERO);
+        sim.delay_jobs(leader, JobKind::Wal, ms(400));
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        println!("FIGURES {write_stall:.1?}");
+        assert!(write_stall <= FAILOVER, "no write was acknowledged for {write_stall:?}");
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn so_is_one_whose_links_only_trickle() {
+    slow_leader_is_replaced(async |sim, leader| {
+        sim.set_uplink(leader, BadLink { bytes_per_second: Some(2500), ..BadLink::default() })
+    });
+}
+
+/// The witnesses excuse it, and nobody compares it with its peers.
+#[test]
+fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(2500));
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        println!("FIGURES {write_stall:.1?}");
+        assert!(write_stall <= FAILOVER, "no write was acknowledged for {write_stall:?}");
+    });
+}
+
+#[test]
+fn but_no_leader_moves_when_every_disk_crawls() {
+    for rounds in [1, 2] {
+        script(Setup::of(3), async move |sim| {
+            if rounds == 1 {
+                sim.take_one_round().await;
+            }
+            let (partition, _) = written(sim, "t", &sim.brokers()).await;
+            sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
+            // One such sync is just in time.
+            assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER || rounds == 1);
+            assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+        });
+    }
+}
+
+#[test]
+fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
+    for (rounds, slow) in [(1, &[A, B][..]), (2, &[A])] {
+        apart(async move |sim| {
+            if rounds == 1 {
+                sim.take_one_round().await;
+            }
+            let (partition, _) = written(sim, "t", &[A, B]).await;
+            sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink { delay: ms(1600), ..BadLink::default() }));
+            assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
+            let status = sim.status_at(C).await.unwrap();
+            assert_eq!(
+                (status.health, status.partitions.read_only),
+                (Health::Failing, 0),
+                "{}",
+                status.headline
+            );
+            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink::default()));
+            longest_write_stall(sim, &partition, secs(5)).await;
+            assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
+        });
+    }
+}
+
+/// Among disks that all crawl, chance can make one of them lag on record.
+#[test]
+fn nor_when_the_leaders_crawls_most() {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
+        let brokers @ [.., leader] = voters::<3>(sim).await;
+        let (partition, _) = written(sim, "t", &[leader, brokers[0], brokers[1]]).await;
+        let load = Load::placed(sim).await;
+        sim.delay_jobs(leader, JobKind::Wal, ms(2000));
+        sim.sleep(ms(1000)).await;
+        brokers[..2].iter().for_each(|&broker| sim.delay_jobs(broker, JobKind::Wal, ms(600)));
+        longest_write_stall(sim, &partition, secs(15)).await;
+        assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+        load.stop(sim);
+    });
+}
