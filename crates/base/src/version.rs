@@ -10,6 +10,8 @@ pub struct Version(pub u8);
 impl Version {
     /// Folders of formats 6 to 8 are older than cluster versions, and become this one when they are opened.
     pub const FIRST: Self = Self(9);
+    /// It brings transactions, tiered topics and mirrored topics.
+    pub const SECOND: Self = Self(10);
     /// Its name among the features of Kafka's protocol.
     pub const FEATURE: &str = "shoal.version";
 }
@@ -23,7 +25,7 @@ pub struct Versions {
 
 impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version(9) };
+    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::SECOND };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
