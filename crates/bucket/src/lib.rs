@@ -12,6 +12,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+pub use object_store;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{self, Runtime};
@@ -45,6 +46,11 @@ pub struct Entry {
 }
 
 impl Bucket {
+    /// For callers with a runtime of their own. Its calls have no time limit.
+    pub fn store(&self) -> Arc<dyn ObjectStore> {
+        Arc::clone(&self.store)
+    }
+
     /// The object is durable once this returns, and never seen in part.
     pub fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
         wait(bytes.len() as u64, self.store.put(&path(key)?, bytes.into())).map(drop)

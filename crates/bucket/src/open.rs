@@ -46,7 +46,7 @@ impl Bucket {
     pub fn open_with(url: &str, variables: impl IntoIterator<Item = (String, String)>) -> io::Result<Self> {
         let (given, url) = (url.trim(), parse(url.trim())?);
         // It fails only if there is one already.
-        _ = rustls::crypto::ring::default_provider().install_default();
+        _ = Arc::unwrap_or_clone(shoal_tls::provider()).install_default();
         let store: Box<dyn ObjectStore> = match (url.scheme(), url.host_str()) {
             ("file", None) => Box::new(LocalFileSystem::new().with_fsync(true)),
             ("s3", Some(_)) => cloud!(AmazonS3Builder, url, variables, "AWS_"),

@@ -7,7 +7,7 @@ use shoal_storage::{Limits, Store};
 
 use crate::rig::{P, Rig, keep_all};
 
-fn journal_bytes(rig: &Rig) -> u64 {
+fn wal_bytes(rig: &Rig) -> u64 {
     rig.disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).map(|(_, size)| size).sum()
 }
 
@@ -19,7 +19,7 @@ fn removing_a_log_makes_room_although_only_the_write_ahead_log_holds_its_records
     let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
     rig.lead(P, keep_all());
     rig.fill(5000);
-    assert!(journal_bytes(&rig) > 16 << 20 && rig.segment_files().is_empty());
+    assert!(wal_bytes(&rig) > 16 << 20 && rig.segment_files().is_empty());
 
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     rig.wait(2);
@@ -42,7 +42,7 @@ fn cpu_time_of_this_thread() -> Duration {
     Duration::from_millis(10 * user_ticks.parse::<u64>().unwrap())
 }
 
-/// See `journal/bug-deletion-on-full-disk-hangs.md`.
+/// See `journal/bugs/deletion-on-full-disk-hangs.md`.
 #[test]
 fn removing_a_log_of_many_segments_from_a_disk_that_takes_no_writes_holds_up_no_turn() {
     let disk = shoal_disk::MemoryDisk::new();
