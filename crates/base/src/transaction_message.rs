@@ -1,0 +1,76 @@
+//! What a transaction's coordinator and the leaders of its partitions say to each other.
+//!
+//! Any message may be lost, repeated or late, and either side may have been deposed. Whoever waits asks again. The
+//! transactions of one transactional id are numbered, and a leader remembers the number of each producer's last marker. It
+//! ignores a marker, and refuses a permit, whose number is no higher. `crates/model/src/transactions.rs` checks these rules.
+
+use serde::{Deserialize, Serialize};
+
+use crate::PartitionId;
+
+/// The partitions of the coordinators' topic. A transactional producer's id modulo this is its coordinator's partition.
+pub const TRANSACTION_PARTITIONS: u32 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProducerEpoch {
+    pub id: i64,
+    pub epoch: i16,
+}
+
+impl ProducerEpoch {
+    /// The partition of the coordinators' topic that knows of this producer, if any does.
+    pub fn home(self) -> u32 {
+        self.id.rem_euclid(TRANSACTION_PARTITIONS.into()) as u32
+    }
+}
+
+/// The end of a transaction. It is sent only once the decision is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    /// Its epoch is that of the transaction, or one higher to fence that.
+    pub producer: ProducerEpoch,
+    /// Counts from 1.
+    pub number: u64,
+    pub commits: bool,
+    /// Only for tools to show.
+    pub coordinator_epoch: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransactionMessage {
+    /// To the coordinator. `serial` is the asker's own name for the question.
+    Ask { serial: u64, producer: ProducerEpoch, partition: PartitionId, about: About },
+    Answer { serial: u64, partition: PartitionId, ruling: Ruling },
+    /// To the partition's leader, which appends in order those that it lacks. All are of one transactional id.
+    Mark { partition: PartitionId, markers: Vec<Marker> },
+    /// The markers up to this, the last of a `Mark`, are committed. A broker that cannot say so says nothing.
+    Marked { partition: PartitionId, marker: Marker },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum About {
+    /// Before a transaction's first append, if its producer adds partitions itself. It names the transactional id.
+    Verify(String),
+    /// Likewise, if the write adds the partition (KIP-890).
+    Add(String),
+    /// The transaction has been open for long.
+    Overdue,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    /// Append, after those of the `earlier` markers that the log lacks.
+    Permit { number: u64, earlier: Vec<Marker> },
+    /// To `Overdue`: a marker will come.
+    Pending,
+    /// No open transaction has the partition. To `Overdue`: no marker will ever come, so abort.
+    NotOpen,
+    /// The producer has another epoch by now.
+    Fenced,
+    /// The transactional id has another producer, or none.
+    UnknownProducer,
+    /// The transaction, or its coordinator, has no room for more.
+    Full,
+    /// Ask again, perhaps of another broker.
+    Unavailable,
+}

@@ -1,0 +1,28 @@
+//! Carries what coordinators of transactions and leaders of partitions say to each other. Any message may be lost.
+//!
+//! Only brokers that share a partition have a link. Between any others, and while a link is down, the control planes carry it.
+
+use shoal_base::{BrokerId, Now, TransactionMessage, mark};
+
+use crate::Replicas;
+use crate::message::Message;
+
+impl Replicas {
+    /// Nothing may be sent before the cluster's version has transactions.
+    pub fn send_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
+        self.set_time(now);
+        if to == self.cx.me.id {
+            self.transaction_messages.push_back((to, message));
+        } else if let Some(peer) = self.cx.links.peer(to).filter(|peer| peer.link.is_some()) {
+            peer.send(&Message::Transaction(Box::new(message)));
+        } else if let Some(broker) = self.cx.image.broker(to) {
+            mark!("replication: the control planes carry a message about a transaction");
+            self.inquiries.of_transactions.entry(broker.registration.sender()).or_default().push(message);
+        }
+    }
+
+    /// With its sender.
+    pub fn next_transaction(&mut self) -> Option<(BrokerId, TransactionMessage)> {
+        self.transaction_messages.pop_front()
+    }
+}

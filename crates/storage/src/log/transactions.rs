@@ -1,0 +1,291 @@
+//! Which transactions are open in a log, which were aborted, and each producer's last marker.
+//!
+//! All of it follows from the batches, so every replica knows the same. It is kept apart from the producers' sequences, which
+//! may be evicted, and a log that has never held a transaction has none of it.
+//!
+//! Compaction leaves enough for a copy to learn it again: the headers of aborted batches and all markers until they are purged,
+//! and each producer's last marker for as long as it is remembered. Whatever lies before [`Log::purged`] was committed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, BatchHeader, Marker, Offset, ProducerEpoch, Threshold, mark, threshold};
+use shoal_records::marker_of;
+
+use super::Log;
+
+/// Beyond those of open transactions. To forget one is safe: see [`Transactions::may_have_forgotten`].
+const MOST_LAST_MARKERS: Threshold<usize> = threshold!("storage: last markers that a log remembers", 4096, 1);
+
+/// The batches of one producer from `first` up to an abort marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aborted {
+    pub producer: i64,
+    pub first: Offset,
+    pub marker: Offset,
+    epoch: i16,
+    /// No transaction with a later marker began before this, which ends a search.
+    stable: Offset,
+}
+
+/// Tells the aborted batches among those of some range of offsets.
+#[derive(Default)]
+pub struct AbortedBatches(BTreeMap<(i64, Offset), Offset>);
+
+impl AbortedBatches {
+    pub fn of<'a>(aborted: impl IntoIterator<Item = &'a Aborted>) -> Self {
+        Self(aborted.into_iter().map(|it| ((it.producer, it.marker), it.first)).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, header: BatchHeader<'_>) -> bool {
+        let Some(ProducerEpoch { id, .. }) = header.transactional_producer() else { return false };
+        let next = self.0.range((id, header.end_offset())..=(id, Offset::MAX)).next();
+        next.is_some_and(|(_, &first)| first <= header.base_offset()) && !header.is_control()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenTransaction {
+    pub first: Offset,
+    pub epoch: i16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastMarker {
+    pub offset: Offset,
+    pub epoch: i16,
+    pub number: u64,
+    pub coordinator_epoch: i32,
+    pub timestamp: i64,
+}
+
+/// What it takes to undo a marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Ending {
+    offset: Offset,
+    producer: i64,
+    closed: Option<OpenTransaction>,
+    replaced: Option<LastMarker>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transactions {
+    open: BTreeMap<i64, OpenTransaction>,
+    /// The markers above the high watermark, in order.
+    endings: VecDeque<Ending>,
+    /// Where the transactions of both those begin.
+    unstable: BTreeSet<Offset>,
+    /// In the order of their markers, which are all still in the log.
+    aborted: VecDeque<Aborted>,
+    last_markers: BTreeMap<i64, LastMarker>,
+    has_forgotten: bool,
+}
+
+static NONE: Transactions = Transactions {
+    open: BTreeMap::new(),
+    endings: VecDeque::new(),
+    unstable: BTreeSet::new(),
+    aborted: VecDeque::new(),
+    last_markers: BTreeMap::new(),
+    has_forgotten: false,
+};
+
+impl Transactions {
+    /// By producer id. Their first batches need not be committed.
+    pub fn open(&self) -> &BTreeMap<i64, OpenTransaction> {
+        &self.open
+    }
+
+    pub fn is_open(&self, producer: ProducerEpoch) -> bool {
+        self.open.get(&producer.id).is_some_and(|open| open.epoch == producer.epoch)
+    }
+
+    pub fn last_markers(&self) -> &BTreeMap<i64, LastMarker> {
+        &self.last_markers
+    }
+
+    /// Zero if it has none.
+    pub fn last_number(&self, producer: i64) -> u64 {
+        self.last_markers.get(&producer).map_or(0, |last| last.number)
+    }
+
+    /// If so, a late copy of its last marker would pass for a new one, and end its next transaction. So a leader first gives it
+    /// another marker.
+    pub fn may_have_forgotten(&self, producer: i64) -> bool {
+        self.has_forgotten && !self.last_markers.contains_key(&producer)
+    }
+
+    pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
+        let known = self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));
+        Some(epoch) < known
+    }
+
+    /// Whether the marker is of a transaction that has yet to end here.
+    pub fn lacks(&self, marker: Marker) -> bool {
+        marker.number > self.last_number(marker.producer.id) && !self.fences(marker.producer)
+    }
+
+    pub fn aborted_count(&self) -> usize {
+        self.aborted.len()
+    }
+
+    /// Roughly the memory that it takes, which is more than its encoding does.
+    pub fn bytes(&self) -> u64 {
+        64 * (self.open.len() + self.last_markers.len() + 2 * self.endings.len() + self.aborted.len()) as u64
+    }
+
+    fn begin(&mut self, ProducerEpoch { id, epoch }: ProducerEpoch, first: Offset) {
+        self.open.entry(id).or_insert_with(|| {
+            self.unstable.insert(first);
+            OpenTransaction { first, epoch }
+        });
+    }
+
+    /// A marker that another cluster's compaction has emptied has no outcome. Nor has its transaction any records left.
+    fn end(&mut self, producer: ProducerEpoch, header: BatchHeader<'_>, marker: Option<Marker>) {
+        let (id, offset) = (producer.id, header.base_offset());
+        let (closed, replaced) = (self.open.remove(&id), self.last_markers.get(&id).copied());
+        self.endings.push_back(Ending { offset, producer: id, closed, replaced });
+        let Some(Marker { number, commits, coordinator_epoch, .. }) = marker else { return };
+        if let Some(OpenTransaction { first, epoch }) = closed.filter(|_| !commits) {
+            let stable = self.unstable.first().map_or(first, |&it| it);
+            self.aborted.push_back(Aborted { producer: id, first, marker: offset, epoch, stable });
+        }
+        let (epoch, timestamp) = (producer.epoch, header.max_timestamp());
+        self.last_markers.insert(id, LastMarker { offset, epoch, number, coordinator_epoch, timestamp });
+        if self.last_markers.len() > MOST_LAST_MARKERS.get() + self.open.len() {
+            self.forget_oldest_marker();
+        }
+    }
+
+    fn forget_oldest_marker(&mut self) {
+        mark!("storage: a producer's last marker is forgotten");
+        let idle = self.last_markers.iter().filter(|(id, _)| !self.open.contains_key(id));
+        let (&oldest, _) = idle.min_by_key(|(_, last)| last.offset).expect("more have markers than are open");
+        self.last_markers.remove(&oldest);
+        self.has_forgotten = true;
+    }
+
+    fn commit(&mut self, high_watermark: Offset) {
+        while let Some(ending) = self.endings.pop_front_if(|ending| ending.offset < high_watermark) {
+            ending.closed.into_iter().for_each(|closed| _ = self.unstable.remove(&closed.first));
+        }
+    }
+
+    /// Below the high watermark, a committed transaction whose marker goes is not opened again. It stays committed.
+    fn truncate(&mut self, to: Offset) {
+        while let Some(Ending { producer, closed, replaced, .. }) = self.endings.pop_back_if(|it| it.offset >= to) {
+            mark!("storage: a marker is cut off");
+            put(&mut self.open, producer, closed);
+            put(&mut self.last_markers, producer, replaced);
+        }
+        while let Some(Aborted { producer, first, epoch, .. }) = self.aborted.pop_back_if(|it| it.marker >= to) {
+            self.open.insert(producer, OpenTransaction { first, epoch });
+        }
+        self.has_forgotten |= self.last_markers.extract_if(.., |_, last| last.offset >= to).count() > 0;
+        self.keep_open(|first| first < to);
+    }
+
+    fn keep_open(&mut self, began_at: impl Fn(Offset) -> bool) {
+        self.open.retain(|_, open| began_at(open.first));
+        let closed = self.endings.iter().filter_map(|ending| ending.closed);
+        self.unstable = self.open.values().copied().chain(closed).map(|it| it.first).collect();
+    }
+
+    fn aborted_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = &Aborted> {
+        let later = self.aborted.range(self.aborted.partition_point(|it| it.marker < offsets.start)..);
+        later.take_while(move |it| it.stable < offsets.end).filter(move |it| it.first < offsets.end)
+    }
+}
+
+fn put<T>(map: &mut BTreeMap<i64, T>, producer: i64, value: Option<T>) {
+    match value {
+        Some(value) => map.insert(producer, value),
+        None => map.remove(&producer),
+    };
+}
+
+/// A log's [`Transactions`], if it has ever held any. They are shared with a checkpoint while that is encoded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SharedTransactions(Option<Arc<Transactions>>);
+
+impl SharedTransactions {
+    pub fn is_none(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub(super) fn get(&self) -> &Transactions {
+        self.0.as_deref().unwrap_or(&NONE)
+    }
+
+    fn change_if(&mut self, is_needed: impl FnOnce(&Transactions) -> bool) -> Option<&mut Transactions> {
+        self.0.as_mut().filter(|it| is_needed(it)).map(Arc::make_mut)
+    }
+
+    /// The batch comes from a log that was purged this far.
+    pub(super) fn note(&mut self, batch: &Batch, purged: Offset) {
+        let header = batch.header();
+        let Some(producer) = header.transactional_producer() else { return };
+        let transactions = Arc::make_mut(self.0.get_or_insert_default());
+        if !header.is_control() && header.base_offset() >= purged {
+            transactions.begin(producer, header.base_offset());
+        } else if header.is_control() {
+            transactions.end(producer, header, marker_of(batch));
+        }
+    }
+
+    pub(super) fn commit(&mut self, high_watermark: Offset) {
+        let has_ended = |it: &Transactions| it.endings.front().is_some_and(|it| it.offset < high_watermark);
+        self.change_if(has_ended).into_iter().for_each(|it| it.commit(high_watermark));
+    }
+
+    pub(super) fn truncate(&mut self, to: Offset) {
+        self.change_if(|_| true).into_iter().for_each(|it| it.truncate(to));
+    }
+
+    /// The log has no aborted record before this offset any more.
+    pub(super) fn forget_aborted(&mut self, before: Offset) {
+        if let Some(it) = self.change_if(|it| it.aborted.front().is_some_and(|it| it.marker < before)) {
+            it.aborted.drain(..it.aborted.partition_point(|it| it.marker < before));
+            it.aborted.shrink_to(2 * it.aborted.len());
+        }
+    }
+
+    /// The markers before this offset may never come, and the log has no record that they would have aborted.
+    pub(super) fn close_before(&mut self, purged: Offset) {
+        let has_any = |it: &Transactions| it.unstable.first().is_some_and(|&first| first < purged);
+        self.change_if(has_any).into_iter().for_each(|it| it.keep_open(|first| first >= purged));
+    }
+
+    /// What a log would lack if it had only the batches from `start` on.
+    pub(super) fn before(&self, start: Offset) -> Self {
+        let mut past = self.clone();
+        past.truncate(start);
+        past.commit(start);
+        past.forget_aborted(start);
+        past
+    }
+}
+
+impl Log {
+    pub fn transactions(&self) -> &Transactions {
+        self.state.transactions.get()
+    }
+
+    /// Every record before this is committed, and so is the marker of its transaction, if it is of one.
+    pub fn last_stable(&self) -> Offset {
+        let unstable = self.transactions().unstable.first();
+        unstable.map_or(self.committed(), |&first| first.clamp(self.start(), self.committed()))
+    }
+
+    /// The aborted transactions that may have batches among these offsets, which must be stable.
+    pub fn aborted_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = &Aborted> {
+        self.transactions().aborted_within(offsets)
+    }
+}
