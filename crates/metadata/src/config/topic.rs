@@ -8,7 +8,7 @@ use shoal_records::{Codec, Compression};
 
 use super::ConfigKind::{Boolean, Double, Int, List, Long, Text};
 use super::{ConfigKey, Parsed, at_least, between, boolean, in_range, limit, millis, one_of, set_all};
-use crate::{Motion, Partition, Refusal};
+use crate::{Partition, ReassignmentRole, Refusal};
 
 const FOREVER: &str = "9223372036854775807";
 /// A batch must fit in a frame between brokers, with room to spare.
@@ -75,8 +75,12 @@ impl TopicConfig {
 
     /// The fewest in-sync replicas that take a write. As in Kafka, no more are asked for than the partition has copies.
     pub fn min_in_sync_of(&self, partition: &Partition) -> usize {
-        let copies = partition.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count();
-        self.min_in_sync.min(copies).max(partition.least_in_sync())
+        let copies = partition
+            .replicas
+            .iter()
+            .filter(|replica| replica.reassignment_role != ReassignmentRole::Arriving)
+            .count();
+        self.min_in_sync.min(copies).max(partition.lowest_min_isr())
     }
 
     /// What a batch of another codec is turned into. `None` if batches are stored as they were sent.
@@ -162,7 +166,7 @@ impl TopicConfig {
         // A lag gains readers that much time to see every value of a key; no gain was measured. It is off
         // (0), as in Kafka, and a lag keeps replaced values on disk for longer. Set it on a compacted topic
         // whose readers need each change, and not only the last. No journal entry weighs the default;
-        // journal/bug-tombstone-goes-within-the-lag.md tells how a lag is kept.
+        // journal/bugs/tombstone-goes-within-the-lag.md tells how a lag is kept.
         ConfigKey {
             name: "min.compaction.lag.ms",
             kind: Long,
@@ -217,7 +221,7 @@ impl TopicConfig {
         },
         // This cannot be turned on, and no gain was measured. It would gain a leader when no replica is known
         // to hold every acknowledged write, and could lose such writes unasked. Use `shoal force-leader`
-        // then. No journal entry is about the key; journal/bug-wiped-plus-dead-stops.md tells why a partition
+        // then. No journal entry is about the key; journal/bugs/wiped-plus-dead-stops.md tells why a partition
         // waits.
         ConfigKey {
             name: "unclean.leader.election.enable",
@@ -229,7 +233,7 @@ impl TopicConfig {
         // Gains new copies, and writes that wait for one, past a record that no replica can read; no gain was
         // measured. It is off because it gives that record up for good, and reads that fail for a quarter of
         // a minute look like a loss too. Turn it on when `shoal status` advises it and no disk with the
-        // record will come back, and unset it afterwards. See journal/bug-lost-record-strands-new-copies.md.
+        // record will come back, and unset it afterwards. See journal/bugs/lost-record-strands-new-copies.md.
         ConfigKey {
             name: "unclean.record.skip.enable",
             kind: Boolean,

@@ -1,0 +1,188 @@
+//! A whole run from one number: a cluster, a load and a storm of faults, then healing and the audit.
+//!
+//! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
+//! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
+//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
+
+mod absence;
+mod addresses;
+mod bad_start;
+pub mod calm;
+mod copied_folders;
+mod crowding;
+mod disaster;
+mod drained;
+mod forced_alone;
+mod holes;
+mod late_mount;
+mod load;
+mod lone_voter;
+mod mishaps;
+mod nemesis;
+mod outage;
+mod rebalances;
+mod rot;
+mod second_lives;
+mod settings;
+mod take_over;
+
+use shoal_base::thresholds::{self, Lowered};
+use shoal_metadata::QuotaKey;
+use shoal_storage::Limits;
+use tracing::info;
+
+use self::load::Load;
+use self::nemesis::Nemesis;
+use crate::check::TIME_TO_REPAIR;
+use crate::dice::micros;
+use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
+
+pub fn run(seed: u64, brokers: Option<usize>) -> Report {
+    let drawn = draw_setup(seed);
+    let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
+    match Dice::new(!seed).chance(0.09) {
+        true => Sim::run(crowding::adapt(setup), crowding::story),
+        false if seed % 40 == 39 => {
+            Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
+        }
+        false => Sim::run(setup, storm),
+    }
+}
+
+fn draw_setup(seed: u64) -> Setup {
+    let dice = &mut Dice::new(seed);
+    let brokers = match dice.between(0, 99) {
+        0..3 => 1,
+        3..7 => 2,
+        7..57 => 3,
+        57..72 => 4,
+        72..84 => 5,
+        84..94 => 6,
+        _ => dice.between(7, 12) as usize,
+    };
+    Setup {
+        largest_frame: shoal_node::LARGEST_FRAME,
+        seed: dice.seed(),
+        brokers,
+        racks: dice.pick(&[1, 2, 3, 3, 3, 3, 3, 4]),
+        network_delay: dice.span(micros(50), ms(5)),
+        disk_delay: dice.span(micros(100), ms(20)),
+        storage: match dice.between(0, 19) {
+            0 => Limits::default(),
+            1..10 => Limits::tiny(),
+            _ => Limits::varied(|| dice.pick(&[1, 1, 2, 4, 8])),
+        },
+        lowered: draw_thresholds(dice),
+        floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
+        has_logins: dice.chance(0.4),
+        strangers_addresses: 2,
+    }
+}
+
+/// Some seeds lower none, some a few and some nearly all, since one low threshold can hide what lies behind another.
+fn draw_thresholds(dice: &mut Dice) -> Lowered {
+    let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
+    // No log of a seed is long enough for a transfer otherwise.
+    let share_of = |name| if name == "replication: bytes of a range" { 0.75 } else { share };
+    let lower = |name| dice.chance(share_of(name)).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
+    thresholds::all().into_iter().filter_map(lower).collect()
+}
+
+/// The storm then meets brokers that have run for months, or whose milliseconds are about to outgrow 31 or 32 bits.
+async fn grow_old(sim: &Sim) {
+    sim.settle().await;
+    let age = sim.roll(|dice| {
+        let months = dice.between(1 << 31, 1 << 35);
+        ms(dice.pick(&[1 << 31, 1 << 32, months]) - dice.between(0, 30_000))
+    });
+    sim.skip(age);
+}
+
+async fn storm(sim: Sim) {
+    info!("{:?}", sim.world().setup);
+    let mut load = Load::draw(&sim);
+    let mut nemesis = Nemesis::draw(&sim, load.min_copies());
+    if sim.roll(|dice| dice.chance(0.15)) {
+        sim.brokers()
+            .into_iter()
+            .for_each(|it| sim.leave_room(it, sim.roll(|dice| dice.scale(64 << 10, 1 << 20))));
+    }
+    if sim.roll(|dice| dice.chance(0.6)) {
+        sim.keep_memos_of_logs();
+    }
+    sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+    if sim.roll(|dice| dice.chance(0.1)) {
+        grow_old(&sim).await;
+    }
+    if sim.brokers().len() >= 3 && load.min_copies() > 1 && sim.roll(|dice| dice.chance(0.06)) {
+        nemesis.bring_back(sim.copy_disks_as_only_voter(sim.any_broker()).await);
+    }
+    load.begin();
+    // Most storms wait for records to lose. The rest catch the cluster while it is being founded.
+    if sim.roll(|dice| dice.chance(0.9)) {
+        sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", load.has_begun()).await;
+        // Where a disk forgets as well, what only a broker that was given up held is lost.
+        if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
+            sim.go_unattended().await;
+        }
+        if sim.roll(|dice| dice.chance(0.55)) {
+            sim.take_one_round().await;
+        }
+    }
+    let address_trouble = addresses::trouble(&sim);
+    nemesis.rage().await;
+    address_trouble.into_iter().for_each(|task| sim.cancel(task));
+    sim.grow_disks();
+    sim.heal();
+    sim.spawn(async |sim| lift_quotas(&sim).await);
+    if sim.roll(|dice| dice.chance(0.1)) {
+        outage::endure(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.12)) {
+        absence::endure(&sim).await;
+    }
+    sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
+        .await;
+    load.disperse().await;
+    sim.audit().await;
+    // What follows seldom strikes just after a write, which only matters with one round.
+    if sim.roll(|dice| dice.chance(0.4)) {
+        sim.take_one_round().await;
+    }
+    if sim.roll(|dice| dice.chance(0.25)) {
+        return disaster::strike(&sim).await;
+    }
+    if sim.world().checks.is_unattended {
+        sim.configure_cluster(&[("auto.gone.after.ms", "-1".to_owned())]).await;
+    }
+    if sim.roll(|dice| dice.chance(0.11)) {
+        late_mount::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.08)) {
+        take_over::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        rot::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.2)) {
+        bad_start::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.1)) {
+        disaster::strand_a_copy(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        copied_folders::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        drained::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.5)) {
+        second_lives::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.4)) {
+        forced_alone::strike(&sim).await;
+    }
+}
+
+/// Those that a storm has left behind, and any that a delayed request imposes later.
+async fn lift_quotas(sim: &Sim) {
+    loop {
+        for (entity, _) in sim.image().quotas().iter() {
+            for key in QuotaKey::ALL {
+                sim.set_quota_of(entity, key.name(), None).await;
+            }
+        }
+        sim.sleep(secs(1)).await;
+    }
+}

@@ -1,0 +1,123 @@
+//! The promises, as checks that run throughout.
+//!
+//! The `ledger` believes only what clients saw. `order` and `liveness` look at each broker's metadata,
+//! `replicas` and `deletion` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
+
+mod addresses;
+mod audit;
+mod bookmarks;
+mod commands;
+mod copies;
+mod cuts;
+mod deletion;
+mod erasure;
+mod evictions;
+mod fairness;
+mod forgetting;
+mod ledger;
+mod liveness;
+mod order;
+mod overrides;
+mod ownership;
+mod progress;
+mod registers;
+mod replicas;
+mod room;
+mod survivors;
+mod synced;
+
+use std::collections::BTreeSet;
+
+pub(crate) use audit::TIME_TO_REPAIR;
+pub(crate) use commands::note_command;
+pub(crate) use evictions::Reach;
+pub(crate) use fairness::{Shares, Wait, check_debts};
+pub(crate) use ledger::{Attempt, RecordId};
+pub(crate) use overrides::check_take_over;
+pub(crate) use ownership::{Exchange, MemberNumber};
+use shoal_base::BrokerId;
+pub(crate) use survivors::{Demands, Survivors};
+
+use self::addresses::Admissions;
+use self::bookmarks::Bookmarks;
+use self::evictions::Evictions;
+use self::ledger::Ledger;
+use self::liveness::Liveness;
+use self::order::Order;
+use self::ownership::Ownership;
+use self::registers::Registers;
+use crate::TopicPartition;
+
+pub(crate) struct Checks {
+    pub ledger: Ledger,
+    pub bookmarks: Bookmarks,
+    pub ownership: Ownership,
+    pub evictions: Evictions,
+    pub order: Order,
+    pub registers: Registers,
+    liveness: Liveness,
+    admissions: Admissions,
+    /// The broker that last lost something that it had synced.
+    pub forgetful: Option<BrokerId>,
+    /// Every broker that ever has.
+    pub ever_forgetful: BTreeSet<BrokerId>,
+    /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
+    pub has_reverted: bool,
+    pub has_taken_over: bool,
+    /// The story has gone beyond the promises, so a loss alarm is no false one.
+    pub may_have_lost: bool,
+    /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
+    pub is_unattended: bool,
+    /// The brokers of which an operator has said that they are gone.
+    pub said_gone: BTreeSet<BrokerId>,
+    /// The partitions for which a storm's operator has asked to force a leader.
+    pub forced: BTreeSet<TopicPartition>,
+}
+
+impl Checks {
+    pub fn new(brokers: usize) -> Self {
+        let (order, liveness) = (Order::new(brokers), Liveness::new(brokers));
+        Self {
+            ledger: Ledger::default(),
+            bookmarks: Bookmarks::default(),
+            ownership: Ownership::default(),
+            evictions: Evictions::default(),
+            order,
+            registers: Registers::default(),
+            liveness,
+            admissions: Admissions::new(brokers),
+            forgetful: None,
+            ever_forgetful: BTreeSet::new(),
+            has_reverted: false,
+            has_taken_over: false,
+            may_have_lost: false,
+            is_unattended: false,
+            said_gone: BTreeSet::new(),
+            forced: BTreeSet::new(),
+        }
+    }
+
+    pub fn note_forgetting(&mut self, broker: BrokerId) {
+        self.forgetful = Some(broker);
+        self.ever_forgetful.insert(broker);
+    }
+
+    /// Every group and this partition have lost all that they had. The promises hold again for what follows.
+    pub fn begin_anew(&mut self, partition: &TopicPartition) {
+        self.bookmarks = Bookmarks::default();
+        self.ledger.begin_anew(partition);
+    }
+
+    /// Whether a broker that cannot tell may raise this alarm, although nothing was lost. An election must have done without
+    /// its disk, by an operator's word or because it was another for a while, or must have followed a take-over.
+    pub fn excuses(&self, alarm: &str) -> bool {
+        let mut unheard = self.said_gone.union(&self.ever_forgetful);
+        alarm.contains("may have been acknowledged")
+            && (unheard.any(|broker| alarm.starts_with(&format!("broker {broker} "))) || self.has_taken_over)
+    }
+
+    pub fn handle_start(&mut self, broker: BrokerId) {
+        self.order.handle_start(broker);
+        self.liveness.handle_start(broker);
+    }
+}

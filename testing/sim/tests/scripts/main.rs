@@ -1,0 +1,47 @@
+//! Failures told as stories, over the real code. Each first shows that its danger really arose.
+//!
+//! The numbered executions are those of `docs/design.md`, section 8. Every check of the seeded runs applies
+//! throughout, and at the end the cluster is healed and everything is read again.
+
+mod absentees;
+mod ages;
+mod answers;
+mod blank_disks;
+mod bounds;
+mod calm;
+mod cast;
+mod cleanup;
+mod cuts;
+mod damage;
+mod deletion;
+mod floating;
+mod floods;
+mod follower_reads;
+mod full_disks;
+mod going_on;
+mod histories;
+mod last_writes;
+mod load;
+mod lost_leaders;
+mod moves;
+mod namesakes;
+mod old_age;
+mod old_settings;
+mod open_bugs;
+mod operators;
+mod order;
+mod own_word;
+mod quotas;
+mod reading;
+mod refusals;
+mod replicas;
+mod revocations;
+mod slow_brokers;
+mod slowest_waits;
+mod stalls;
+mod starvation;
+mod transfers;
+mod upgrades;
+mod voters;
+mod without_udp;
+mod write_stalls;
