@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use bytes::{BufMut, Bytes};
 
-use crate::{LeaderEpoch, Offset, crc32c};
+use crate::{LeaderEpoch, Offset, ProducerEpoch, crc32c};
 
 const LENGTH: usize = 8;
 const LEADER_EPOCH: usize = 12;
@@ -22,6 +22,7 @@ const BASE_SEQUENCE: usize = 53;
 const RECORD_COUNT: usize = 57;
 
 const LOG_APPEND_TIME: u8 = 1 << 3;
+const TRANSACTIONAL: u8 = 1 << 4;
 const CONTROL: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -109,6 +110,21 @@ impl<'a> BatchHeader<'a> {
         self.attributes() & i16::from(CONTROL) != 0
     }
 
+    /// Whether it holds records of a transaction, or its marker.
+    pub fn is_transactional(self) -> bool {
+        self.attributes() & i16::from(TRANSACTIONAL) != 0
+    }
+
+    /// `None` unless it [`is_transactional`](Self::is_transactional).
+    pub fn transactional_producer(self) -> Option<ProducerEpoch> {
+        self.is_transactional().then(|| self.producer())
+    }
+
+    fn producer(self) -> ProducerEpoch {
+        let (id, epoch) = (self.field(PRODUCER_ID), self.field(PRODUCER_EPOCH));
+        ProducerEpoch { id: i64::from_be_bytes(id), epoch: i16::from_be_bytes(epoch) }
+    }
+
     pub fn base_timestamp(self) -> i64 {
         i64::from_be_bytes(self.field(BASE_TIMESTAMP))
     }
@@ -121,13 +137,13 @@ impl<'a> BatchHeader<'a> {
         self.i32(RECORD_COUNT)
     }
 
-    /// `None` unless the producer is idempotent.
+    /// `None` unless the producer is idempotent. A marker has none.
     pub fn sequence(self) -> Option<Sequence> {
-        let producer = i64::from_be_bytes(self.field(PRODUCER_ID));
+        let ProducerEpoch { id: producer, epoch } = self.producer();
         let first = self.i32(BASE_SEQUENCE);
-        (producer >= 0).then(|| Sequence {
+        (producer >= 0 && !self.is_control()).then(|| Sequence {
             producer,
-            epoch: i16::from_be_bytes(self.field(PRODUCER_EPOCH)),
+            epoch,
             first,
             // Sequences wrap from the largest i32 to zero.
             last: first.wrapping_add(self.i32(LAST_OFFSET_DELTA)) & i32::MAX,
@@ -238,6 +254,17 @@ impl NewBatch {
 
     pub fn header(&self) -> BatchHeader<'_> {
         BatchHeader::of_verified(&self.bytes)
+    }
+
+    pub fn set_transactional(&mut self) {
+        self.bytes[ATTRIBUTES + 1] |= TRANSACTIONAL;
+        self.seal();
+    }
+
+    /// Makes it a transaction's marker.
+    pub fn set_control(&mut self) {
+        self.bytes[ATTRIBUTES + 1] |= CONTROL;
+        self.set_transactional();
     }
 
     /// Gives every record the broker's time in place of the producer's.

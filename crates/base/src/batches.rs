@@ -5,7 +5,7 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 
-use crate::{Batch, BatchHeader, Offset};
+use crate::{Batch, BatchHeader, NewBatch, Offset};
 
 /// To cut one means to walk its headers.
 const PACK_BYTES: usize = 64 << 10;
@@ -62,6 +62,18 @@ impl Batches {
             (len, end) = (len + header.size(), Some(header.end_offset()));
         }
         (end.map(|end| Self { bytes: self.bytes.split_to(len), end }), Some(self.first().size()))
+    }
+
+    /// Adds them to `pieces`, with one batch without records in the place of each run of hidden ones. The rest are not copied.
+    pub fn hide(mut self, is_hidden: impl Fn(BatchHeader<'_>) -> bool, pieces: &mut Vec<Self>) {
+        while !self.is_empty() {
+            let hides = is_hidden(self.first());
+            let run = self.headers().take_while(|&header| is_hidden(header) == hides);
+            let (len, last) = run.fold((0, self.first()), |(len, _), header| (len + header.size(), header));
+            let (end, epoch) = (last.end_offset(), last.leader_epoch());
+            let bytes = self.bytes.split_to(len);
+            pieces.push(if hides { NewBatch::empty().place(end - 1, epoch).into() } else { Self { bytes, end } });
+        }
     }
 
     fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {

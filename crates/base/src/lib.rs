@@ -21,6 +21,7 @@ mod strangers;
 pub mod thresholds;
 mod time;
 mod token_bucket;
+mod transaction_message;
 mod verdict;
 mod version;
 
@@ -44,6 +45,7 @@ pub use strangers::{Network, Strangers};
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
+pub use transaction_message::{About, Marker, ProducerEpoch, Ruling, TRANSACTION_PARTITIONS, TransactionMessage};
 pub use verdict::Verdict;
 pub use version::{Version, Versions};
 

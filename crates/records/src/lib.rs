@@ -6,6 +6,7 @@ mod build;
 mod codec;
 mod compare;
 mod lz4;
+mod marker;
 mod read;
 mod validate;
 mod varint;
@@ -14,6 +15,7 @@ pub use allowance::Allowance;
 pub use build::{BatchBuilder, recompress, retain};
 pub use codec::{Codec, Compression};
 pub use compare::{has_same_bytes, has_same_records};
+pub use marker::{marker_batch, marker_of};
 pub use read::{MAX_INFLATED_BYTES, Record, Records};
 pub use validate::{Validated, validate};
 

@@ -2,7 +2,7 @@
 //!
 //! It is Kafka's, with the transaction's number behind the value. Consumers read only the key.
 
-use shoal_base::{Marker, NewBatch, ProducerEpoch, Sequence};
+use shoal_base::{BatchHeader, Marker, NewBatch, Sequence};
 
 use crate::{BatchBuilder, Codec, Records};
 
@@ -23,8 +23,8 @@ pub fn marker_batch(Marker { producer, number, commits, coordinator_epoch }: Mar
 
 /// `None` for any other batch, and for a marker that compaction has emptied. The number of one that Kafka wrote is zero.
 pub fn marker_of(batch: &[u8]) -> Option<Marker> {
-    let header = shoal_base::BatchHeader::read(batch).ok().filter(|header| header.is_control())?;
-    let producer: ProducerEpoch = header.transactional_producer()?;
+    let header = BatchHeader::read(batch).ok().filter(|header| header.is_control())?;
+    let producer = header.transactional_producer()?;
     let mut records = Records::of(batch).ok()?;
     let record = records.next_record().ok()??;
     let commits = match record.key? {

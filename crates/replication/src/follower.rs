@@ -213,6 +213,9 @@ impl Follower {
             FromLeader::Diverged { history, set_aside } => {
                 cut_back(cx, id, cx.log(id).parting_from(&history), set_aside)
             }
+            FromLeader::RestartWith { start, history, past, transactions } => {
+                return self.handle(cx, FromLeader::Restart { start, history, past: past.with(transactions) });
+            }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
                 // Skipping an uncommitted tail stands for copying and deleting it, which would have left the stamp.

@@ -187,6 +187,7 @@ impl Replicas {
                 }
                 Message::Repairing(session, said) => self.handle_repairing(from, session, said),
                 Message::Transfer(session, number, said) => self.handle_transfer(from, session, number, said),
+                Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

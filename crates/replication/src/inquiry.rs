@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, mark};
+use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TransactionMessage, mark};
 use shoal_storage::{Fingerprint, History, Reign};
 
 use crate::Replicas;
@@ -25,6 +25,8 @@ const MOST_ASKED: usize = 256;
 pub enum Inquiry {
     Ask(Vec<(PartitionId, Question)>),
     Answer(Vec<(PartitionId, Answer)>),
+    /// Since version 10. See [`crate::transaction_messages`].
+    OfTransactions(Vec<TransactionMessage>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub(crate) struct Inquiries {
     loading: BTreeMap<PartitionId, (Sender, Question)>,
     questions: BTreeMap<Sender, Vec<(PartitionId, Question)>>,
     answers: BTreeMap<Sender, Vec<(PartitionId, Answer)>>,
+    pub of_transactions: BTreeMap<Sender, Vec<TransactionMessage>>,
 }
 
 impl Stray {
@@ -70,6 +73,9 @@ impl Inquiries {
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         while let Some((to, questions)) = self.questions.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Ask(questions)));
+        }
+        while let Some((to, messages)) = self.of_transactions.pop_first() {
+            outputs.push(Output::Inquiry(to, Inquiry::OfTransactions(messages)));
         }
         while let Some((to, answers)) = self.answers.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Answer(answers)));
@@ -96,6 +102,9 @@ impl Replicas {
         self.set_time(now);
         match inquiry {
             Inquiry::Ask(questions) => questions.into_iter().for_each(|(id, it)| self.answer(from, id, it)),
+            Inquiry::OfTransactions(messages) => {
+                self.transaction_messages.extend(messages.into_iter().map(|it| (from.id, it)))
+            }
             Inquiry::Answer(answers) => answers.into_iter().for_each(|(id, it)| self.remove_on(id, it)),
         }
     }

@@ -42,6 +42,7 @@ mod serve;
 mod skips;
 mod strays;
 mod timeouts;
+mod transaction_messages;
 mod usage;
 mod verification;
 

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Certainty, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
+use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
+use shoal_storage::{Age, Certainty, Cutoffs, History, PastProducers, Patch, Provenance, Reign, SharedTransactions};
 
 use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
@@ -66,6 +66,8 @@ pub enum Message {
     },
     /// With the number that the leader has given to the transfer.
     Transfer(Session, u64, Transfer),
+    /// Since version 10.
+    Transaction(Box<TransactionMessage>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -235,6 +237,13 @@ pub enum FromLeader {
         has_your_basis: bool,
         is_served: bool,
     },
+    /// Since version 10: a `Restart` for a log that has held transactions.
+    RestartWith {
+        start: Offset,
+        history: History,
+        past: PastProducers,
+        transactions: SharedTransactions,
+    },
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.
@@ -252,6 +261,9 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
+            Self::RestartWith { past, history, transactions, .. } => {
+                (past.bytes() + history.bytes() + transactions.get().bytes()) as usize
+            }
             Self::Committed(offset) => size_of_val(offset),
             _ => 0,
         }

@@ -6,7 +6,7 @@
 use std::task::Poll;
 
 use shoal_base::{Batches, Offset, PartitionId};
-use shoal_storage::{Log, Lookup, Pick, Query, Reader, Span};
+use shoal_storage::{AbortedBatches, Log, Lookup, Pick, Query, Reader, Span};
 
 use crate::Replicas;
 #[cfg(doc)]
@@ -26,10 +26,10 @@ pub struct Offsets {
 }
 
 impl Offsets {
-    /// Every log is wholly local, and holds no transactions.
+    /// Every log is wholly local.
     pub fn of(log: &Log) -> Self {
         let (start, high_watermark) = (log.start(), log.committed());
-        Self { start, local_start: start, last_stable: high_watermark, high_watermark }
+        Self { start, local_start: start, last_stable: log.last_stable(), high_watermark }
     }
 
     pub fn end_for(self, isolation: Isolation) -> Offset {
@@ -76,6 +76,10 @@ impl Replicas {
             Lookup::Loading => return Ok(Poll::Pending),
             Lookup::Damaged => return Err(Refusal::DiskTrouble),
         };
+        // A consumer could drop them itself, but only if it meets their markers, which may be purged or given up.
+        if let (Isolation::ReadCommitted, Pick::Bytes(_)) = (read.isolation, read.pick) {
+            span.hide_aborted(&AbortedBatches::of(self.cx.log(read.id).aborted_within(span.offsets())));
+        }
         if !self.cx.image.skips(read.id).is_empty() {
             let mut batches = Vec::from_iter(span.pieces.drain(..).flat_map(Batches::split));
             self.cx.hide_skipped(read.id, &mut batches);

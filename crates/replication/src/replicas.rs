@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, earliest, mark};
+use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, TransactionMessage, earliest, mark};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -37,6 +37,8 @@ pub struct Replicas {
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Stray>,
     pub(crate) inquiries: Inquiries,
+    /// Those that have come, with their senders.
+    pub(crate) transaction_messages: VecDeque<(BrokerId, TransactionMessage)>,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_strays: BTreeSet<PartitionId>,
     pub(crate) read_index_asked: Asked,
@@ -99,6 +101,7 @@ impl Replicas {
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
+            transaction_messages: VecDeque::new(),
             expected_strays: BTreeSet::new(),
             read_index_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
@@ -209,7 +212,7 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        let unread_notices = (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,

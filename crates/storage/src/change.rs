@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers, Provenance, Transferred};
+use crate::log::{History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -44,6 +44,14 @@ pub(crate) enum Change {
     Adopt(Box<Transferred>),
     /// Sets [`Log::waived_until`](crate::Log::waived_until).
     Waive(Offset),
+    /// Since version 10, for a log that has held transactions.
+    RestartWith {
+        start: Offset,
+        past: Box<PastProducers>,
+        transactions: SharedTransactions,
+    },
+    /// Likewise.
+    AdoptWith(Box<Transferred>, SharedTransactions),
 }
 
 impl Change {
@@ -63,6 +71,8 @@ impl Change {
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Expect(history) => history.bytes(),
+            Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),
+            Self::RestartWith { past, transactions, .. } => past.bytes() + transactions.get().bytes(),
             _ => 0,
         };
         size_of::<Entry>() as u64 + carried

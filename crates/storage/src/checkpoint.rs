@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
-use crate::log::{Provenance, SavedLog};
+use crate::log::{Provenance, SavedLog, SharedTransactions};
 use crate::lost;
 use crate::trouble::{OtherVersion, Trouble};
 use crate::wal::Mark;
@@ -38,6 +38,9 @@ pub(crate) struct Checkpoint {
     pub unerased_since_ms: Option<u64>,
     #[serde(deserialize_with = "or_default")]
     pub waivers: Vec<(PartitionId, Offset)>,
+    /// Since version 10, of the logs that have held any.
+    #[serde(deserialize_with = "or_default")]
+    pub transactions: Vec<(PartitionId, SharedTransactions)>,
 }
 
 impl Checkpoint {
@@ -53,6 +56,7 @@ impl Checkpoint {
         provenances: Vec::new(),
         unerased_since_ms: None,
         waivers: Vec::new(),
+        transactions: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

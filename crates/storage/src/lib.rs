@@ -43,7 +43,7 @@ mod wal;
 pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use limits::Limits;
-pub use log::{
+pub use log::{Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions, 
     Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, Log, Original, Parting, PastProducers,
     Provenance, Reign, SequenceCheck,
 };

@@ -198,7 +198,11 @@ fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_befo
     let start = log.start().max(not_before);
     let past = log.producers_before(start);
     mark!("replication: a follower is restarted with the state of past producers", if past.bytes() > 0);
-    let message = FromLeader::Restart { start, history: log.history_for(None), past };
+    let (history, transactions) = (log.history_for(None), past.transactions.clone());
+    let message = match transactions.is_none() {
+        true => FromLeader::Restart { start, history, past },
+        false => FromLeader::RestartWith { start, history, past, transactions },
+    };
     let Some(peer) = cx.links.peer(follower.broker) else { return Fed::Nothing };
     let bytes = message.credited_bytes();
     peer.send_on_credit(cx.now.at, session, message);

@@ -259,19 +259,26 @@ impl Pass {
         {
             seen.empty_bytes += batch.len() as u64;
         }
-        let mut inflated = 0;
+        let (is_aborted, mut inflated) = (self.plan.aborted.contains(header), 0);
         if let Ok(mut records) = Records::of(batch) {
             while let Ok(Some(record)) = records.next_record() {
                 let place = self.place.take();
                 inflated += record.size() as u64 + KEY_BYTES;
-                // The key of a transaction's marker says what kind it is, and is none of the topic's.
-                let Some(key) = record.key.filter(|_| is_its_turn && !header.is_control()) else { continue };
-                self.keys.add(disk, key, place, replaces)?;
-                self.noted_records += u64::from(replaces);
-                if record.value.is_none() && record.offset < self.plan.horizon {
-                    self.keys.dropped.insert(place);
+                if !is_its_turn {
+                    continue;
                 }
-                seen.has_new_tombstone |= self.plan.is_new_tombstone(&record);
+                // The key of a transaction's marker says what kind it is, and is none of the topic's.
+                if let Some(key) = record.key.filter(|_| !is_aborted && !header.is_control()) {
+                    self.keys.add(disk, key, place, replaces)?;
+                    self.noted_records += u64::from(replaces);
+                }
+                if is_aborted || self.plan.purges(header, &record) {
+                    mark!("storage: compaction removes an aborted record", if is_aborted);
+                    mark!("storage: a marker is purged", if header.is_control());
+                    self.keys.dropped.insert(place);
+                } else {
+                    seen.has_new_tombstone |= self.plan.is_new_tombstone(header, &record);
+                }
             }
         }
         seen.end = seen.end.max(Some((header.end_offset(), self.place)));
@@ -316,7 +323,7 @@ impl Pass {
         let sifted = retain(&batch, |record| {
             inflated += record.size() as u64;
             let keeps = !self.keys.dropped.contains(self.place.take()) && record.offset >= self.plan.start;
-            self.kept_new_tombstone |= keeps && self.plan.is_new_tombstone(record);
+            self.kept_new_tombstone |= keeps && self.plan.is_new_tombstone(batch.header(), record);
             keeps
         });
         let is_miscounted =

@@ -6,22 +6,25 @@ use std::time::Duration;
 use shoal_base::{BatchHeader, Offset, Skip};
 use shoal_records::Record;
 
+use crate::log::AbortedBatches;
 use crate::segment::Segment;
 
 /// What the log says a pass may do.
 #[derive(Default)]
 pub(crate) struct Plan {
-    /// All closed. For compaction, they are the log's first, and committed.
+    /// All closed. For compaction, they are the log's first, and stable.
     pub inputs: Vec<Segment>,
     pub start: Offset,
     /// No two records before this share a key.
     pub cleaned: Offset,
     /// Given if the records from here on are too young to replace anything.
     pub note_before: Option<Offset>,
-    /// Tombstones before this go, as far as the pass gets with removing the values that they replaced.
+    /// Tombstones and markers before this go, as far as the pass gets with removing the values that they replaced.
     pub horizon: Offset,
     /// In order, the base offsets of batches that a new replica needs to know their producers.
     pub pinned: Vec<Offset>,
+    /// Their records replace nothing, and go.
+    pub aborted: AbortedBatches,
     /// Any batch here may be one of those too, of a producer that this replica has evicted.
     pub evicted: Range<Offset>,
     /// Records that have been given up replace nothing, since the other copies do not have them.
@@ -73,8 +76,14 @@ impl Plan {
         header.end_offset() > self.cleaned && !self.skips.iter().any(|skip| skip.hides(header))
     }
 
-    pub(super) fn is_new_tombstone(&self, record: &Record<'_>) -> bool {
-        record.key.is_some() && record.value.is_none() && record.offset >= self.cleaned.max(self.horizon)
+    pub(super) fn is_new_tombstone(&self, header: BatchHeader<'_>, record: &Record<'_>) -> bool {
+        is_tombstone(header, record) && record.offset >= self.cleaned.max(self.horizon)
+    }
+
+    /// Whether the record goes whatever other records the log has.
+    pub(super) fn purges(&self, header: BatchHeader<'_>, record: &Record<'_>) -> bool {
+        let is_last_marker = || header.is_control() && self.pinned.binary_search(&record.offset).is_ok();
+        is_tombstone(header, record) && record.offset < self.horizon && !is_last_marker()
     }
 
     pub(super) fn drops_batch(&self, header: BatchHeader<'_>) -> bool {
@@ -83,5 +92,12 @@ impl Plan {
             && !self.keeps_all
             && self.pinned.binary_search(&base).is_err()
             && !self.evicted.contains(&base)
+            // A repair may bring the records back to a copy of this log, which must then know that they were aborted.
+            && !(header.end_offset() > self.horizon && self.aborted.contains(header))
     }
+}
+
+/// A marker counts as one: a replica that has a transaction's records must not miss it.
+fn is_tombstone(header: BatchHeader<'_>, record: &Record<'_>) -> bool {
+    header.is_control() || record.key.is_some() && record.value.is_none()
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterTime, Offset, Retention, Skip, mark};
 
 use super::retention::Vintage;
-use super::{Log, State};
+use super::{AbortedBatches, Log, State};
 use crate::compaction::{Pass, Plan};
 use crate::segment::{FileId, Segment};
 
@@ -253,9 +253,9 @@ impl Log {
         )
     }
 
-    /// A pass takes only segments that are wholly committed, and the high watermark of a lone leader does not rise.
+    /// A pass takes only segments that are wholly stable, and the high watermark of a lone leader does not rise.
     fn holds_up_readers(&self, segment: &Segment) -> bool {
-        self.leads && self.must_compact_first(segment.base) && self.committed() < segment.end
+        self.leads && self.must_compact_first(segment.base) && (self.promised()..segment.end).contains(&self.last_stable())
     }
 
     /// The offset up to which the log must be compacted now, however little that gains.
@@ -270,7 +270,7 @@ impl Log {
     }
 
     fn if_due(&self, done: Offset, until: Offset) -> Option<Offset> {
-        (done.max(self.start()) < until && until <= self.committed()).then_some(until)
+        (done.max(self.start()) < until && until <= self.last_stable()).then_some(until)
     }
 
     /// What is owed was old enough on the leader, even if it shares a segment with younger records here.
@@ -278,7 +278,7 @@ impl Log {
         let owed_until = self.owed_until();
         let is_ripe = |segment: &&Segment| {
             !segment.open
-                && segment.end <= self.committed()
+                && segment.end <= self.last_stable()
                 && (Some(segment.base) < owed_until || time_until_ripe(segment, retention, time).is_zero())
         };
         &self.segments()[..self.segments().iter().take_while(is_ripe).count()]
@@ -296,7 +296,8 @@ impl Log {
             start: self.start(),
             cleaned: self.state.cleaning.cleaned,
             horizon: self.state.cleaning.purge_before,
-            pinned: self.state.producers.remembered_batches(),
+            pinned: self.pinned_batches(),
+            aborted: AbortedBatches::of(self.aborted_within(self.start()..until)),
             evicted: self.state.producers.evicted_offsets(),
             skips,
             segment_bytes: retention.segment_bytes,
@@ -305,6 +306,13 @@ impl Log {
             split_at: None,
             reopens: false,
         })
+    }
+
+    fn pinned_batches(&self) -> Vec<Offset> {
+        let mut offsets = self.state.producers.remembered_batches();
+        offsets.extend(self.transactions().last_markers().values().map(|last| last.offset));
+        offsets.sort();
+        offsets
     }
 
     /// Closes the segment, so that all its batches can be copied to a file of their own.
@@ -318,9 +326,9 @@ impl Log {
         Some(Plan { inputs, start, segment_bytes: u64::MAX, keeps_all: true, reopens, ..Plan::default() })
     }
 
-    /// Only after [`Need::Split`]. The segment's committed batches get a file of their own.
+    /// Only after [`Need::Split`]. The segment's stable batches get a file of their own.
     pub(crate) fn plan_split(&mut self, file: FileId) -> Option<Plan> {
-        Some(Plan { split_at: Some(self.committed()), reopens: false, ..self.plan_copy(file)? })
+        Some(Plan { split_at: Some(self.last_stable()), reopens: false, ..self.plan_copy(file)? })
     }
 
     pub(crate) fn compacted(&self) -> Compacted {
@@ -428,6 +436,7 @@ impl Log {
         mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
         cleaning.purged = cleaning.purged.max(pass.plan.horizon);
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
+        self.state.transactions.forget_aborted(pass.plan.horizon);
         self.raise_basis(self.state.cleaning.cleaned);
         useless
     }

@@ -13,6 +13,7 @@ mod producers;
 mod retention;
 mod tail;
 mod tiers;
+mod transactions;
 mod transferred;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,7 @@ pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
 pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
+pub use self::transactions::{Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions};
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -95,6 +97,9 @@ struct State {
     /// Likewise.
     #[serde(skip)]
     waived_until: Offset,
+    /// Likewise.
+    #[serde(skip)]
+    transactions: SharedTransactions,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -192,7 +197,7 @@ impl Log {
 
     /// What a log that starts here must be told, to recognise the same retries as this one.
     pub fn producers_before(&self, start: Offset) -> PastProducers {
-        self.state.producers.before(start)
+        self.state.producers.before(start).with(self.state.transactions.before(start))
     }
 
     /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
@@ -258,6 +263,7 @@ impl Log {
     pub(crate) fn commit(&mut self, high_watermark: Offset) -> bool {
         let before = self.state.committed;
         self.state.committed = high_watermark.clamp(before, self.state.end);
+        self.state.transactions.commit(self.state.committed);
         self.state.committed > before
     }
 
@@ -269,10 +275,10 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
-            Change::Adopt(transferred) => self.is_continued_by(transferred),
+            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => self.is_continued_by(transferred),
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
-            Change::Restart { start, .. } => *start >= 0,
+            Change::Restart { start, .. } | Change::RestartWith { start, .. } => *start >= 0,
             Change::Stamp(_)
             | Change::Remove
             | Change::Label(_)
@@ -322,6 +328,7 @@ impl Log {
             }
             Change::Purged(purged) => {
                 self.state.cleaning.purged = *purged;
+                self.state.transactions.close_before(*purged);
                 Vec::new()
             }
             Change::Promise(before) => {
@@ -336,6 +343,11 @@ impl Log {
                 self.state.provenance = **provenance;
                 Vec::new()
             }
+            Change::AdoptWith(transferred, transactions) => {
+                self.add_segments(transferred);
+                self.set_transactions(transactions.clone());
+                Vec::new()
+            }
             Change::Adopt(transferred) => {
                 self.add_segments(transferred);
                 Vec::new()
@@ -348,6 +360,11 @@ impl Log {
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
             Change::Restart { start, epoch, past } => self.restart(*start, *epoch, past),
+            Change::RestartWith { start, past, transactions } => {
+                let useless = self.restart(*start, None, past);
+                self.set_transactions(transactions.clone());
+                useless
+            }
             Change::Remove => self.restart(0, None, &PastProducers::default()),
         }
     }
@@ -360,6 +377,7 @@ impl Log {
             header.base_offset()..header.end_offset(),
         );
         note_batch(&mut state.producers, &mut state.cleaning.gaps_before, header, state.end, state.committed);
+        state.transactions.note(batch, state.cleaning.purged);
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
@@ -374,6 +392,7 @@ impl Log {
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
         state.producers.truncate(to);
+        state.transactions.truncate(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
         let useless = state.segments.split_off(kept);
@@ -387,6 +406,8 @@ impl Log {
         let state = &mut self.state;
         (state.start, state.committed) = (start, state.committed.max(start));
         state.epochs.raise_start(start);
+        state.transactions.commit(start);
+        state.transactions.forget_aborted(start);
         state.arrivals.forget_until(start);
         self.tail.raise_start(start);
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()

@@ -13,6 +13,7 @@ use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark, prefe
 use super::evicted::{Bounds, Evicted};
 use super::producer_ids::ProducerIds;
 use super::tiers::{Tier, TierBytes};
+use super::transactions::SharedTransactions;
 
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
@@ -54,9 +55,16 @@ pub struct PastProducers {
     known: Vec<(i64, Producer)>,
     forgotten: ProducerIds,
     evicted: Evicted,
+    /// They are stored and sent beside it.
+    #[serde(skip)]
+    pub transactions: SharedTransactions,
 }
 
 impl PastProducers {
+    pub fn with(self, transactions: SharedTransactions) -> Self {
+        Self { transactions, ..self }
+    }
+
     /// The memory that it takes. Its encoding is shorter, but for a few bytes.
     pub fn bytes(&self) -> u64 {
         let known: u64 = self.known.iter().map(|(_, producer)| producer.bytes()).sum();
@@ -289,7 +297,7 @@ pub(super) struct Producers {
 
 impl Producers {
     pub fn starting_with(past: &PastProducers) -> Self {
-        let PastProducers { known, forgotten, evicted } = past.clone();
+        let PastProducers { known, forgotten, evicted, .. } = past.clone();
         let known = known.into_iter().filter(|(_, producer)| !producer.sent.is_empty()).collect();
         let mut producers = Self { known: Arc::new(known), forgotten, evicted, ..Self::default() };
         producers.recount();
@@ -477,7 +485,7 @@ impl Producers {
             (!sent.is_empty()).then_some((id, Producer { sent, ..*producer }))
         });
         let (forgotten, evicted) = (self.forgotten.clone(), self.evicted.clone());
-        PastProducers { known: earlier.collect(), forgotten, evicted }
+        PastProducers { known: earlier.collect(), forgotten, evicted, ..PastProducers::default() }
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, Marker, Offset, ProducerEpoch, Threshold, mark, threshold};
 use shoal_records::marker_of;
 
-use super::Log;
+use super::{Log, State};
 
 /// Beyond those of open transactions. To forget one is safe: see [`Transactions::may_have_forgotten`].
 const MOST_LAST_MARKERS: Threshold<usize> = threshold!("storage: last markers that a log remembers", 4096, 1);
@@ -220,10 +220,11 @@ impl SharedTransactions {
         self.0.is_none()
     }
 
-    pub(super) fn get(&self) -> &Transactions {
+    pub fn get(&self) -> &Transactions {
         self.0.as_deref().unwrap_or(&NONE)
     }
 
+    #[inline]
     fn change_if(&mut self, is_needed: impl FnOnce(&Transactions) -> bool) -> Option<&mut Transactions> {
         self.0.as_mut().filter(|it| is_needed(it)).map(Arc::make_mut)
     }
@@ -233,6 +234,7 @@ impl SharedTransactions {
         let header = batch.header();
         let Some(producer) = header.transactional_producer() else { return };
         let transactions = Arc::make_mut(self.0.get_or_insert_default());
+        transactions.has_forgotten |= purged > 0;
         if !header.is_control() && header.base_offset() >= purged {
             transactions.begin(producer, header.base_offset());
         } else if header.is_control() {
@@ -240,6 +242,7 @@ impl SharedTransactions {
         }
     }
 
+    #[inline]
     pub(super) fn commit(&mut self, high_watermark: Offset) {
         let has_ended = |it: &Transactions| it.endings.front().is_some_and(|it| it.offset < high_watermark);
         self.change_if(has_ended).into_iter().for_each(|it| it.commit(high_watermark));
@@ -276,6 +279,18 @@ impl SharedTransactions {
 impl Log {
     pub fn transactions(&self) -> &Transactions {
         self.state.transactions.get()
+    }
+
+    pub(crate) fn shared_transactions(&self) -> SharedTransactions {
+        self.state.transactions.clone()
+    }
+
+    /// They are those of a log that ends where this one does, and may not know all that is committed.
+    pub(crate) fn set_transactions(&mut self, transactions: SharedTransactions) {
+        let State { transactions: ours, committed, start, .. } = &mut self.state;
+        *ours = transactions;
+        ours.commit(*committed);
+        ours.forget_aborted(*start);
     }
 
     /// Every record before this is committed, and so is the marker of its transaction, if it is of one.

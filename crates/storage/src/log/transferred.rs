@@ -1,11 +1,11 @@
 //! Adding whole segments to a log's end, in place of the batches that they hold.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, Offset};
+use shoal_base::{Batch, Offset};
 
 use super::producers::Producers;
 use super::tail::Tail;
-use super::{Log, note_batch};
+use super::{Log, SharedTransactions, note_batch};
 use crate::segment::Segment;
 
 /// All that a log knows only from having been given each of its batches.
@@ -13,18 +13,27 @@ use crate::segment::Segment;
 pub(crate) struct Learnt {
     producers: Producers,
     gaps_before: Offset,
+    /// They are stored beside it.
+    #[serde(skip)]
+    pub transactions: SharedTransactions,
+    /// See [`Log::purged`].
+    #[serde(skip)]
+    purged: Offset,
 }
 
 impl Learnt {
     /// The batch follows those that end at `end`.
     pub fn note(
         &mut self,
-        header: BatchHeader<'_>,
+        batch: &Batch,
         end: Offset,
         high_watermark: Offset,
         producer_budget: u64,
     ) {
-        note_batch(&mut self.producers, &mut self.gaps_before, header, end, high_watermark.min(end));
+        let committed = high_watermark.min(end);
+        note_batch(&mut self.producers, &mut self.gaps_before, batch.header(), end, committed);
+        self.transactions.note(batch, self.purged);
+        self.transactions.commit(committed);
         while let Some(tier) = self.producers.bytes().giving_way(producer_budget) {
             self.producers.evict(tier);
         }
@@ -46,7 +55,7 @@ impl Transferred {
 
 impl Log {
     pub(crate) fn learnt(&self) -> Learnt {
-        Learnt { producers: self.state.producers.clone(), gaps_before: self.state.cleaning.gaps_before }
+        Learnt { producers: self.state.producers.clone(), gaps_before: self.state.cleaning.gaps_before, transactions: self.shared_transactions(), purged: self.purged() }
     }
 
     pub(super) fn is_continued_by(&self, Transferred { segments, .. }: &Transferred) -> bool {

@@ -171,6 +171,9 @@ impl Store {
                 .collect(),
             unerased_since_ms: self.erasures.since_ms_to_save(),
             waivers: self.logs.iter().map(|(&id, log)| (id, log.waived_until())).collect(),
+            transactions: (self.logs.iter().map(|(&id, log)| (id, log.shared_transactions())))
+                .filter(|it| !it.1.is_none())
+                .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

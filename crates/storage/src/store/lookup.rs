@@ -5,7 +5,7 @@ use std::ops::Range;
 use shoal_base::{Batch, Batches, Moment, Offset, PartitionId};
 
 use super::{Notice, Store};
-use crate::log::Log;
+use crate::log::{AbortedBatches, Log};
 use crate::reads::{Findings, Load, Reader, Want};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +63,21 @@ pub struct Span {
 impl Span {
     pub fn into_batches(self) -> impl Iterator<Item = Batch> {
         self.pieces.into_iter().flat_map(Batches::split)
+    }
+
+    /// From its first batch's first offset to its last one's end.
+    pub fn offsets(&self) -> Range<Offset> {
+        let ends = self.pieces.first().zip(self.pieces.last());
+        ends.map_or(0..0, |(first, last)| first.first().base_offset()..last.end_offset())
+    }
+
+    /// Puts batches without records in their place.
+    pub fn hide_aborted(&mut self, aborted: &AbortedBatches) {
+        if !aborted.is_empty() {
+            for piece in std::mem::take(&mut self.pieces) {
+                piece.hide(|header| aborted.contains(header), &mut self.pieces);
+            }
+        }
     }
 
     fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {

@@ -198,7 +198,11 @@ impl Store {
 
     /// Makes the log an empty one that starts at `start`, and has no stamp and no history.
     pub fn restart_at(&mut self, id: PartitionId, start: Offset, past: PastProducers) {
-        self.record(id, Change::Restart { start, epoch: None, past: Box::new(past) });
+        let (transactions, past) = (past.transactions.clone(), Box::new(past));
+        match transactions.is_none() {
+            true => self.record(id, Change::Restart { start, epoch: None, past }),
+            false => self.record(id, Change::RestartWith { start, past, transactions }),
+        }
     }
 
     /// The log's next batches will be of this history. If it has none, it takes the earlier part too.
@@ -394,7 +398,7 @@ impl Store {
     fn record(&mut self, id: PartitionId, change: Change) {
         if matches!(
             change,
-            Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::Remove
+            Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::RestartWith { .. } | Change::Remove
         ) {
             self.stop_receiving(id);
         }
@@ -413,7 +417,7 @@ impl Store {
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
         // A new copy's first batch may begin before its start.
-        if !had_records && matches!(change, Change::Append { .. } | Change::Adopt(_)) && log.hides_records() {
+        if !had_records && matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..)) && log.hides_records() {
             self.note_deletion();
         }
         self.keep_producer_budgets(id);
@@ -432,11 +436,11 @@ impl Store {
             | Change::Uptime(_) => {
                 return Vec::new();
             }
-            Change::RaiseStart(_) | Change::Adopt(_) => {
+            Change::RaiseStart(_) | Change::Adopt(_) | Change::AdoptWith(..) => {
                 self.sweep.touched = true;
                 self.forget_outdated_damage(id);
             }
-            Change::Truncate { .. } | Change::Restart { .. } => {
+            Change::Truncate { .. } | Change::Restart { .. } | Change::RestartWith { .. } => {
                 self.forget_past(id);
                 self.set_aside.give_up(id);
             }

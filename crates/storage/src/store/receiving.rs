@@ -180,7 +180,12 @@ impl Store {
         if !segments.is_empty() {
             mark!("storage: a log adopts a transferred segment");
             self.receiving.adopted_bytes += segments.iter().map(Segment::bytes).sum::<u64>();
-            self.record(id, Change::Adopt(Box::new(Transferred { segments, learnt })));
+            let transactions = learnt.transactions.clone();
+            let transferred = Box::new(Transferred { segments, learnt });
+            match transactions.is_none() {
+                true => self.record(id, Change::Adopt(transferred)),
+                false => self.record(id, Change::AdoptWith(transferred, transactions)),
+            }
         }
         Some(until)
     }

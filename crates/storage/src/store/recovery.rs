@@ -92,6 +92,7 @@ impl Store {
             provenances,
             unerased_since_ms,
             waivers,
+            transactions,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -136,6 +137,9 @@ impl Store {
         for (id, change) in provenances.chain(waivers.into_iter().map(|(id, it)| (id, Change::Waive(it)))) {
             store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
         }
+        for (id, transactions) in transactions {
+            store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
         let has_lost_wal = was_used && Replay::is_missing_from(&disk.list()?);
@@ -156,7 +160,7 @@ impl Store {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
-                if let Change::Adopt(transferred) = change {
+                if let Change::Adopt(transferred) | Change::AdoptWith(transferred, _) = change {
                     adopted.extend_from_slice(&transferred.segments);
                     let numbers = transferred.segments.iter().map(|segment| segment.file.number);
                     store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);

@@ -49,7 +49,7 @@ impl Draft {
             if end <= self.end || end > range.until || base < if self.is_empty { 0 } else { self.end } {
                 return Err(std::io::Error::other("a batch is out of turn"));
             }
-            self.learnt.note(batch.header(), self.end, range.high_watermark, limits.producers_of_a_log);
+            self.learnt.note(&batch, self.end, range.high_watermark, limits.producers_of_a_log);
             (self.end, self.is_empty) = (end, false);
             let segment = self.segment.get_or_insert_with(|| Segment::new(file, base, range.arrived));
             let piece = piece.get_or_insert_with(|| segment.begin_piece());

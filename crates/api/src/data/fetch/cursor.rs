@@ -178,8 +178,10 @@ impl Cursor {
     }
 
     /// Whether the part brings nothing for now, although there is something at the consumer's offset, or may be.
-    pub fn is_put_off(&self, part: &Part) -> bool {
-        part.batches.is_empty() && (self.offset < part.bounds.high_watermark || part.expecting.is_some())
+    pub fn is_put_off(&self, part: &Part, isolation: Isolation) -> bool {
+        let Bounds { last_stable, high_watermark, .. } = part.bounds;
+        let end = if isolation == Isolation::ReadCommitted { last_stable } else { high_watermark };
+        part.batches.is_empty() && (self.offset < end || part.expecting.is_some())
     }
 
     pub fn unwatch(&mut self, watch: &mut Watch) {
@@ -197,7 +199,7 @@ impl Cursor {
             }
             leading => leading.ok()?.log,
         };
-        if log.committed() <= self.offset {
+        if Offsets::of(log).end_for(terms.isolation) <= self.offset {
             return None;
         }
         pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence).ok()?
@@ -255,9 +257,9 @@ impl Cursor {
     ) -> Result<Progress, ErrorCode> {
         let id = self.locate(cx.replicas, cx.watch)?;
         let offsets = match leading_in(cx.replicas, id, self.epoch).err() {
-            None => self.examine_as_leader(cx, id, part, terms.arrival)?,
+            None => self.examine_as_leader(cx, id, part, terms)?,
             Some(ErrorCode::NotLeaderOrFollower) if matches!(terms.whereabouts, Whereabouts::Here) => {
-                self.examine_as_follower(cx, id, part, terms.arrival)?
+                self.examine_as_follower(cx, id, part, terms)?
             }
             Some(error) => return Err(error),
         };
@@ -271,7 +273,7 @@ impl Cursor {
         if part.preferred_replica.is_some() {
             return Ok(Progress::Answered);
         }
-        if self.offset < offsets.high_watermark
+        if self.offset < offsets.end_for(terms.isolation)
             && let Some(until) = pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence)?
         {
             return Ok(Progress::Unconfirmed { until });
@@ -285,7 +287,7 @@ impl Cursor {
         cx: &mut Context<'_>,
         id: PartitionId,
         part: &mut Part,
-        arrival: Arrival,
+        &Terms { arrival, isolation, .. }: &Terms,
     ) -> Result<Offsets, ErrorCode> {
         let (now, replicas) = (cx.now, &mut *cx.replicas);
         let leading = replicas.leading(id).map_err(code_of)?;
@@ -300,7 +302,7 @@ impl Cursor {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
-        let misleading = self.offset >= high_watermark && !leading.is_settled();
+        let misleading = self.offset >= offsets.end_for(isolation) && !leading.is_settled();
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
@@ -317,14 +319,14 @@ impl Cursor {
         cx: &mut Context<'_>,
         id: PartitionId,
         part: &mut Part,
-        arrival: Arrival,
+        &Terms { arrival, isolation, .. }: &Terms,
     ) -> Result<Offsets, ErrorCode> {
         let log =
             cx.replicas.read_as_follower(cx.now, id, self.offset).ok_or(ErrorCode::NotLeaderOrFollower)?;
         let (offsets, end) = (Offsets::of(log), log.end());
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
-        if self.offset >= high_watermark {
+        if self.offset >= offsets.end_for(isolation) {
             let wait = pass_barrier(cx.now, cx.replicas, id, arrival, Claim::Absence)?;
             part.expecting = wait.map(|_| Expecting::Confirmation);
             // Past the barrier it holds every acknowledged record, but may not have heard that of the last.
