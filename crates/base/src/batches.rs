@@ -72,7 +72,11 @@ impl Batches {
             let (len, last) = run.fold((0, self.first()), |(len, _), header| (len + header.size(), header));
             let (end, epoch) = (last.end_offset(), last.leader_epoch());
             let bytes = self.bytes.split_to(len);
-            pieces.push(if hides { NewBatch::empty().place(end - 1, epoch).into() } else { Self { bytes, end } });
+            pieces.push(if hides {
+                NewBatch::empty().place(end - 1, epoch).into()
+            } else {
+                Self { bytes, end }
+            });
         }
     }
 

@@ -45,7 +45,9 @@ pub use strangers::{Network, Strangers};
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
-pub use transaction_message::{About, Marker, ProducerEpoch, Ruling, TRANSACTION_PARTITIONS, TransactionMessage};
+pub use transaction_message::{
+    About, Marker, ProducerEpoch, Ruling, TRANSACTION_PARTITIONS, TransactionMessage,
+};
 pub use verdict::Verdict;
 pub use version::{Version, Versions};
 

@@ -39,12 +39,27 @@ pub struct Marker {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionMessage {
     /// To the coordinator. `serial` is the asker's own name for the question.
-    Ask { serial: u64, producer: ProducerEpoch, partition: PartitionId, about: About },
-    Answer { serial: u64, partition: PartitionId, ruling: Ruling },
+    Ask {
+        serial: u64,
+        producer: ProducerEpoch,
+        partition: PartitionId,
+        about: About,
+    },
+    Answer {
+        serial: u64,
+        partition: PartitionId,
+        ruling: Ruling,
+    },
     /// To the partition's leader, which appends in order those that it lacks. All are of one transactional id.
-    Mark { partition: PartitionId, markers: Vec<Marker> },
+    Mark {
+        partition: PartitionId,
+        markers: Vec<Marker>,
+    },
     /// The markers up to this, the last of a `Mark`, are committed. A broker that cannot say so says nothing.
-    Marked { partition: PartitionId, marker: Marker },
+    Marked {
+        partition: PartitionId,
+        marker: Marker,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

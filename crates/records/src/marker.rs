@@ -9,7 +9,10 @@ use crate::{BatchBuilder, Codec, Records};
 const ABORT: u8 = 0;
 const COMMIT: u8 = 1;
 
-pub fn marker_batch(Marker { producer, number, commits, coordinator_epoch }: Marker, unix_ms: i64) -> NewBatch {
+pub fn marker_batch(
+    Marker { producer, number, commits, coordinator_epoch }: Marker,
+    unix_ms: i64,
+) -> NewBatch {
     // Both begin with a version.
     let key = [0, 0, 0, if commits { COMMIT } else { ABORT }];
     let value = [&[0, 0][..], &coordinator_epoch.to_be_bytes(), &number.to_be_bytes()].concat();

@@ -214,7 +214,8 @@ impl Follower {
                 cut_back(cx, id, cx.log(id).parting_from(&history), set_aside)
             }
             FromLeader::RestartWith { start, history, past, transactions } => {
-                return self.handle(cx, FromLeader::Restart { start, history, past: past.with(transactions) });
+                return self
+                    .handle(cx, FromLeader::Restart { start, history, past: past.with(transactions) });
             }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, TransactionMessage, earliest, mark};
+use shoal_base::{
+    BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, TransactionMessage, earliest, mark,
+};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -212,7 +214,8 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
+        let unread_notices =
+            (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,

@@ -43,9 +43,10 @@ mod wal;
 pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use limits::Limits;
-pub use log::{Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions, 
-    Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, Log, Original, Parting, PastProducers,
-    Provenance, Reign, SequenceCheck,
+pub use log::{
+    Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
+    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
+    Transactions,
 };
 pub use reads::Reader;
 pub use repair::Patch;

@@ -255,7 +255,9 @@ impl Log {
 
     /// A pass takes only segments that are wholly stable, and the high watermark of a lone leader does not rise.
     fn holds_up_readers(&self, segment: &Segment) -> bool {
-        self.leads && self.must_compact_first(segment.base) && (self.promised()..segment.end).contains(&self.last_stable())
+        self.leads
+            && self.must_compact_first(segment.base)
+            && (self.promised()..segment.end).contains(&self.last_stable())
     }
 
     /// The offset up to which the log must be compacted now, however little that gains.

@@ -37,7 +37,9 @@ pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
 pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
-pub use self::transactions::{Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions};
+pub use self::transactions::{
+    Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions,
+};
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -275,7 +277,9 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
-            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => self.is_continued_by(transferred),
+            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => {
+                self.is_continued_by(transferred)
+            }
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
             Change::Restart { start, .. } | Change::RestartWith { start, .. } => *start >= 0,

@@ -122,7 +122,8 @@ impl Transactions {
     }
 
     pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
-        let known = self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));
+        let known =
+            self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));
         Some(epoch) < known
     }
 
@@ -180,12 +181,16 @@ impl Transactions {
 
     /// Below the high watermark, a committed transaction whose marker goes is not opened again. It stays committed.
     fn truncate(&mut self, to: Offset) {
-        while let Some(Ending { producer, closed, replaced, .. }) = self.endings.pop_back_if(|it| it.offset >= to) {
+        while let Some(Ending { producer, closed, replaced, .. }) =
+            self.endings.pop_back_if(|it| it.offset >= to)
+        {
             mark!("storage: a marker is cut off");
             put(&mut self.open, producer, closed);
             put(&mut self.last_markers, producer, replaced);
         }
-        while let Some(Aborted { producer, first, epoch, .. }) = self.aborted.pop_back_if(|it| it.marker >= to) {
+        while let Some(Aborted { producer, first, epoch, .. }) =
+            self.aborted.pop_back_if(|it| it.marker >= to)
+        {
             self.open.insert(producer, OpenTransaction { first, epoch });
         }
         self.has_forgotten |= self.last_markers.extract_if(.., |_, last| last.offset >= to).count() > 0;

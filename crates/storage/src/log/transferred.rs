@@ -23,13 +23,7 @@ pub(crate) struct Learnt {
 
 impl Learnt {
     /// The batch follows those that end at `end`.
-    pub fn note(
-        &mut self,
-        batch: &Batch,
-        end: Offset,
-        high_watermark: Offset,
-        producer_budget: u64,
-    ) {
+    pub fn note(&mut self, batch: &Batch, end: Offset, high_watermark: Offset, producer_budget: u64) {
         let committed = high_watermark.min(end);
         note_batch(&mut self.producers, &mut self.gaps_before, batch.header(), end, committed);
         self.transactions.note(batch, self.purged);
@@ -55,7 +49,12 @@ impl Transferred {
 
 impl Log {
     pub(crate) fn learnt(&self) -> Learnt {
-        Learnt { producers: self.state.producers.clone(), gaps_before: self.state.cleaning.gaps_before, transactions: self.shared_transactions(), purged: self.purged() }
+        Learnt {
+            producers: self.state.producers.clone(),
+            gaps_before: self.state.cleaning.gaps_before,
+            transactions: self.shared_transactions(),
+            purged: self.purged(),
+        }
     }
 
     pub(super) fn is_continued_by(&self, Transferred { segments, .. }: &Transferred) -> bool {

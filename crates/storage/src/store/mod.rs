@@ -398,7 +398,11 @@ impl Store {
     fn record(&mut self, id: PartitionId, change: Change) {
         if matches!(
             change,
-            Change::Append { .. } | Change::Truncate { .. } | Change::Restart { .. } | Change::RestartWith { .. } | Change::Remove
+            Change::Append { .. }
+                | Change::Truncate { .. }
+                | Change::Restart { .. }
+                | Change::RestartWith { .. }
+                | Change::Remove
         ) {
             self.stop_receiving(id);
         }
@@ -417,7 +421,10 @@ impl Store {
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
         // A new copy's first batch may begin before its start.
-        if !had_records && matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..)) && log.hides_records() {
+        if !had_records
+            && matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..))
+            && log.hides_records()
+        {
             self.note_deletion();
         }
         self.keep_producer_budgets(id);

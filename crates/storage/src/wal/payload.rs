@@ -47,7 +47,8 @@ impl Payload {
             self.bytes.resize(COUNT_BYTES, 0);
         }
         self.entries += 1;
-        self.has_records |= matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..));
+        self.has_records |=
+            matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..));
         self.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) }

@@ -397,7 +397,8 @@ impl Session {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
             // No records below a high watermark means that compaction took them, and some clients then skip ahead.
-            let is_put_off = cursor.is_put_off(part, poll.terms.isolation) && (!is_filled_by_others || part.expecting.is_some());
+            let is_put_off = cursor.is_put_off(part, poll.terms.isolation)
+                && (!is_filled_by_others || part.expecting.is_some());
             let spoke = part.is_answered()
                 || !part.batches.is_empty() && (part.has_records() || !poll.wants_only_records);
             if only_throttles || is_put_off && poll.incremental && !spoke {
