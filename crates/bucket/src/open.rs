@@ -21,9 +21,11 @@ const EXPECTED: &str = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/P
 macro_rules! cloud {
     ($builder:ty, $url:expr, $variables:expr, $prefix:literal) => {{
         // Callers retry for themselves, and each call has its own time limit.
-        let retry = RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+        let retry =
+            RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
         let options = ClientOptions::new().with_timeout_disabled();
-        let mut builder = <$builder>::new().with_client_options(options).with_retry(retry).with_url($url.as_str());
+        let mut builder =
+            <$builder>::new().with_client_options(options).with_retry(retry).with_url($url.as_str());
         for (name, value) in $variables.into_iter().filter(|(name, _)| name.starts_with($prefix)) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value.trim());
@@ -64,9 +66,9 @@ fn parse(url: &str) -> io::Result<Url> {
     let parsed = match url.contains("://") {
         true => Url::parse(url).ok(),
         // Parsing it again resolves any `..`.
-        false if !url.is_empty() => Url::from_file_path(std::path::absolute(url)?)
-            .ok()
-            .and_then(|it| Url::parse(it.as_str()).ok()),
+        false if !url.is_empty() => {
+            Url::from_file_path(std::path::absolute(url)?).ok().and_then(|it| Url::parse(it.as_str()).ok())
+        }
         false => None,
     };
     match parsed.ok_or_else(unexpected)? {

@@ -11,7 +11,8 @@ fn exercise(bucket: &Bucket) {
     let keys = Vec::from_iter((0..1100).map(|number| format!("a/b/{number:04}-x")));
     keys.iter().rev().for_each(|key| bucket.put(key, key.clone().into()).unwrap());
     bucket.put("ab/other", "other".into()).unwrap();
-    let list = |after, most| Vec::from_iter(bucket.list("a", after, most).unwrap().into_iter().map(|it| it.key));
+    let list =
+        |after, most| Vec::from_iter(bucket.list("a", after, most).unwrap().into_iter().map(|it| it.key));
 
     assert_eq!(list("", 2000), keys);
     assert_eq!(list("a/b/0007.", 3), keys[8..11]);

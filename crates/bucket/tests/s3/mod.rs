@@ -52,7 +52,15 @@ impl S3 {
         let (root, socket) = (dir.path().join("root"), dir.path().join("socket"));
         fs::create_dir_all(root.join("shoal")).unwrap();
         let mut command = Command::new(program);
-        command.env_clear().args(["--quiet", "--keep-alive", "--access", KEY_ID, "--secret", SECRET, "--port"]);
+        command.env_clear().args([
+            "--quiet",
+            "--keep-alive",
+            "--access",
+            KEY_ID,
+            "--secret",
+            SECRET,
+            "--port",
+        ]);
         command.arg(&socket).args(["posix", "--nometa"]).arg(root).stdout(Stdio::null());
         let server = command.spawn().expect("there is no S3 server; run `cargo xtask fetch`");
 
