@@ -1,0 +1,315 @@
+//! One tiered partition: uploads, local trimming and deletion, through changes of leader, lost records and metadata that
+//! is rolled back.
+//!
+//! Replication is taken as given, so there is one log, which every leader inherits unless an election loses its end. A
+//! record is known by the epoch that wrote it. Uploads, requests to the controller and deletions take effect at any later
+//! time, or never, whoever leads by then.
+
+use stateright::{Model, Property};
+
+use crate::Verdict;
+use crate::list::List;
+
+const OFFSETS: usize = 3;
+
+/// A rule that can be switched off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// An object counts only once it has been read back.
+    UploadIsChecked,
+    /// A local copy goes only once the metadata says that it has been uploaded.
+    TrimAwaitsTheCommit,
+    /// The controller believes only the present leader.
+    OnlyTheLeaderCommits,
+    /// An object goes only once the metadata's start has passed it.
+    DeletionAwaitsTheCommit,
+    /// A leader whose log ends before the uploaded records do goes on from their end.
+    LeaderGoesOnFromTheEnd,
+    /// An object counts only as far as the log has the epoch of its last record, if the log remembers that far back.
+    ObjectMustFitTheLog,
+    /// Of two objects with the same offset, the one that was begun later counts.
+    LatestUploadCounts,
+    /// If the log starts beyond the uploaded records, the store is searched for those between.
+    GapIsSearched,
+    /// If it has none at all, they were deleted before the topic was tiered, provided that they had been written by then.
+    OldGapIsADeletion,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tiers {
+    pub epochs: u8,
+    pub uploads: u8,
+    /// Elections that lose the end of the log.
+    pub losses: u8,
+    pub rollbacks: u8,
+    /// Whether a replica may have deleted more than the leader, before the topic was tiered.
+    pub was_local: bool,
+    /// Whether the store may lose an object. Reads may then fail, but not be wrong.
+    pub store_forgets: bool,
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Tier {
+    start: u8,
+    end: u8,
+    local_before: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Object {
+    /// The epoch of its leader, and its number among the uploads.
+    uploader: (u8, u8),
+    base: u8,
+    end: u8,
+    records: [u8; OFFSETS],
+    is_garbled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    epoch: u8,
+    recorded: Tier,
+    /// What a rollback would bring back.
+    backup: Tier,
+    /// The leader's, and what some leader has asked for.
+    wanted: Tier,
+    request: Option<(u8, Tier)>,
+    /// The partition's history, of which the log holds a part, and knows the epochs from `known_from` on.
+    records: [u8; OFFSETS],
+    local_start: u8,
+    end: u8,
+    known_from: u8,
+    /// How far another replica had deleted when tiering began.
+    other_start: u8,
+    upload: Option<Object>,
+    late_upload: Option<Object>,
+    store: List<Object, 4>,
+    uploads: u8,
+    losses: u8,
+    rollbacks: u8,
+    has_forgotten: bool,
+    /// For the checks: how far this leader's retention has come, how far deletion was ever decided, and the records
+    /// that were on record as uploaded.
+    expired: u8,
+    deleted: u8,
+    tiered: [u8; OFFSETS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Write,
+    DeleteElsewhere,
+    HearOfOtherStart,
+    BeginUpload { end: u8 },
+    FinishUpload { is_garbled: bool, is_answered: bool },
+    LateUploadLands,
+    Expire,
+    Ask,
+    Commit,
+    Trim,
+    CloseGap,
+    Sweep,
+    Elect { end: u8 },
+    BackUp,
+    RollBack,
+    Forget(usize),
+}
+
+impl Tiers {
+    pub fn check(self, threads: usize) -> Verdict {
+        Verdict::of(self, threads)
+    }
+
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// Two logs agree as far as both have the records of one epoch.
+    fn fitting_part(&self, it: &State, object: Object) -> Object {
+        if object.end <= it.known_from || !self.keeps(Rule::ObjectMustFitTheLog) {
+            return object;
+        }
+        let last = object.records[usize::from(object.end - 1)];
+        let shared = (it.known_from..object.end).rfind(|&at| it.records[usize::from(at)] == last);
+        Object { end: shared.map_or(0, |at| at + 1), ..object }
+    }
+
+    fn object_at(&self, it: &State, offset: u8) -> Option<Object> {
+        let fitting = it.store.iter().map(|&object| self.fitting_part(it, object));
+        let holders = fitting.filter(|object| (object.base..object.end).contains(&offset));
+        if self.keeps(Rule::LatestUploadCounts) { holders.max_by_key(|it| it.uploader) } else { holders.min() }
+    }
+
+    /// What a consumer gets for each offset that only the store has. `None` is an error.
+    fn remote_reads(&self, it: &State) -> impl Iterator<Item = (u8, Option<u8>)> {
+        (it.recorded.start..it.local_start).map(|offset| {
+            let sound = self.object_at(it, offset).filter(|object| !object.is_garbled);
+            (offset, sound.map(|object| object.records[usize::from(offset)]))
+        })
+    }
+
+    fn elect(&self, it: &mut State, end: u8) {
+        (it.epoch, it.wanted, it.expired) = (it.epoch + 1, it.recorded, 0);
+        it.late_upload = it.upload.take().or(it.late_upload);
+        if end < it.end {
+            (it.losses, it.other_start) = (it.losses + 1, 0);
+            (it.local_start, it.known_from, it.end) = (it.local_start.min(end), it.known_from.min(end), end);
+            if end < it.recorded.end && self.keeps(Rule::LeaderGoesOnFromTheEnd) {
+                (it.local_start, it.end, it.known_from) = (it.recorded.end, it.recorded.end, it.recorded.end - 1);
+            }
+            it.records[usize::from(it.end)..].fill(0);
+        }
+    }
+
+    fn close_gap(&self, it: &mut State) {
+        let Tier { start, end, local_before } = it.wanted;
+        let has_any = it.store.iter().any(|object| (object.base..object.end).contains(&end));
+        match self.object_at(it, end).filter(|_| self.keeps(Rule::GapIsSearched)) {
+            Some(object) => it.wanted.end = object.end,
+            None if has_any && self.keeps(Rule::GapIsSearched) => it.wanted.end += 1,
+            None if start == end || end < local_before && self.keeps(Rule::OldGapIsADeletion) => {
+                (it.wanted.start, it.wanted.end) = (end + 1, end + 1)
+            }
+            None => it.wanted.end += 1,
+        }
+        if start == end {
+            it.wanted.local_before = it.end;
+        }
+    }
+}
+
+impl State {
+    fn put(&mut self, object: Object) {
+        let mut objects = Vec::from_iter(self.store.iter().copied().filter(|it| *it != object));
+        objects.push(object);
+        objects.sort();
+        self.store = objects.into_iter().collect();
+    }
+}
+
+impl Model for Tiers {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { epoch: 1, ..State::default() }]
+    }
+
+    fn actions(&self, it: &State, steps: &mut Vec<Step>) {
+        let mut allow = |step, condition: bool| steps.extend(condition.then_some(step));
+        let is_untouched = it.uploads == 0 && it.epoch == 1 && it.wanted == Tier::default();
+        allow(Step::Write, usize::from(it.end) < OFFSETS);
+        allow(Step::DeleteElsewhere, self.was_local && is_untouched && it.other_start < it.end);
+        allow(Step::HearOfOtherStart, it.local_start < it.other_start);
+        for end in it.wanted.end + 1..=it.end {
+            let may_begin = it.upload.is_none() && it.uploads < self.uploads && it.local_start <= it.wanted.end;
+            allow(Step::BeginUpload { end }, may_begin);
+        }
+        for (is_garbled, is_answered) in [(false, true), (false, false), (true, true)] {
+            allow(Step::FinishUpload { is_garbled, is_answered }, it.upload.is_some());
+        }
+        allow(Step::LateUploadLands, it.late_upload.is_some());
+        allow(Step::Expire, it.wanted.start < it.end);
+        allow(Step::Ask, it.wanted != it.recorded);
+        allow(Step::Commit, it.request.is_some());
+        let uploaded = if self.keeps(Rule::TrimAwaitsTheCommit) { it.recorded.end } else { it.wanted.end };
+        allow(Step::Trim, it.local_start < uploaded.min(it.end));
+        allow(Step::CloseGap, it.wanted.end < it.local_start);
+        allow(Step::Sweep, true);
+        for end in 0..=it.end {
+            allow(Step::Elect { end }, it.epoch < self.epochs && (end == it.end || it.losses < self.losses));
+        }
+        allow(Step::BackUp, it.rollbacks < self.rollbacks);
+        allow(Step::RollBack, it.rollbacks < self.rollbacks && it.epoch < self.epochs);
+        (0..it.store.len()).for_each(|at| allow(Step::Forget(at), self.store_forgets && !it.has_forgotten));
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut it = *state;
+        match step {
+            Step::Write => (it.records[usize::from(it.end)], it.end) = (it.epoch, it.end + 1),
+            Step::DeleteElsewhere => (it.other_start, it.deleted) = (it.other_start + 1, it.other_start + 1),
+            Step::HearOfOtherStart => it.local_start = it.other_start,
+            Step::BeginUpload { end } => {
+                let (base, mut records) = (it.wanted.end, it.records);
+                records[usize::from(end)..].fill(0);
+                it.upload = Some(Object { uploader: (it.epoch, it.uploads), base, end, records, is_garbled: false });
+                it.uploads += 1;
+            }
+            Step::FinishUpload { is_garbled, is_answered } => {
+                let object = Object { is_garbled, ..it.upload.take()? };
+                it.put(object);
+                let has_failed = !is_answered || is_garbled && self.keeps(Rule::UploadIsChecked);
+                if !has_failed && object.base <= it.wanted.end {
+                    it.wanted.local_before = if it.wanted.start == it.wanted.end { it.end } else { it.wanted.local_before };
+                    it.wanted.end = it.wanted.end.max(object.end);
+                }
+            }
+            Step::LateUploadLands => {
+                let object = it.late_upload.take()?;
+                it.put(object);
+            }
+            Step::Expire => {
+                (it.wanted.start, it.wanted.end) = (it.wanted.start + 1, it.wanted.end.max(it.wanted.start + 1));
+ it.expired = it.wanted.start;
+            }
+            Step::Ask => it.request = Some((it.epoch, it.wanted)),
+            Step::Commit => {
+                let (epoch, asked) = it.request.take()?;
+                if epoch == it.epoch || !self.keeps(Rule::OnlyTheLeaderCommits) {
+                    let Tier { start, end, local_before } = it.recorded;
+                    it.recorded = Tier {
+                        start: start.max(asked.start),
+                        end: end.max(asked.end),
+                        local_before: local_before.max(asked.local_before),
+                    };
+                    // To skip a gap is no decision to delete.
+                    it.deleted = it.deleted.max(it.expired.min(asked.start));
+                    (usize::from(end)..usize::from(it.recorded.end)).for_each(|at| it.tiered[at] = it.records[at]);
+                }
+            }
+            Step::Trim => it.local_start += 1,
+            Step::CloseGap => self.close_gap(&mut it),
+            Step::Sweep => {
+                let start = if self.keeps(Rule::DeletionAwaitsTheCommit) { it.recorded } else { it.wanted }.start;
+                it.store = it.store.iter().copied().filter(|object| object.end > start).collect();
+            }
+            Step::Elect { end } => self.elect(&mut it, end),
+            Step::BackUp => it.backup = it.recorded,
+            Step::RollBack => {
+                (it.recorded, it.rollbacks) = (it.backup, it.rollbacks + 1);
+                it.tiered[usize::from(it.recorded.end)..].fill(0);
+                self.elect(&mut it, state.end);
+            }
+            Step::Forget(at) => {
+                it.store = it.store.iter().copied().filter(|object| *object != state.store[at]).collect();
+                it.has_forgotten = true;
+            }
+        }
+        Some(it)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no wrong record is served", |model: &Self, it: &State| {
+                model.remote_reads(it).all(|(at, read)| read.is_none_or(|read| read == it.records[usize::from(at)]))
+            }),
+            Property::always("what has not been deleted can be read", |model: &Self, it: &State| {
+                // After both disasters the log may be unable to tell that an object is of its history.
+                let is_kept = |at| it.rollbacks > 0 && it.losses > 0 && it.store.iter().any(|it| (it.base..it.end).contains(&at));
+                it.has_forgotten || model.remote_reads(it).all(|(at, read)| read.is_some() || at < it.deleted || is_kept(at))
+            }),
+            Property::always("the start passes only what was deleted", |_, it: &State| {
+                it.has_forgotten && it.rollbacks > 0 || it.recorded.start <= it.deleted
+            }),
+            Property::always("an uploaded record never changes", |_, it: &State| {
+                (0..usize::from(it.recorded.end)).all(|at| it.tiered[at] == it.records[at] && it.records[at] > 0)
+            }),
+            Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
+                let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
+                !is_settled || it.has_forgotten || it.rollbacks > 0 || model.remote_reads(it).all(|it| it.1.is_some())
+            }),
+        ]
+    }
+}
