@@ -27,6 +27,9 @@ impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
     pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::SECOND };
 
+    /// Of release 0.2.0.
+    pub const FIRST: Self = Self { oldest: Version::FIRST, newest: Version::FIRST };
+
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
     }

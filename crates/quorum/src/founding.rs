@@ -139,10 +139,10 @@ impl Founding {
         }
         mark!("quorum: a cluster is founded on command", if !join.is_empty());
         let random = SmallRng::seed_from_u64(seed ^ me.incarnation.0).random();
-        Some(State::founded(
-            ClusterId(uuid::Builder::from_random_bytes(random).into_uuid()),
-            self.first_voters(),
-        ))
+        let cluster = ClusterId(uuid::Builder::from_random_bytes(random).into_uuid());
+        let mut state = State::founded(cluster, self.first_voters());
+        state.image.version = self.config.version;
+        Some(state)
     }
 
     pub fn deadline(&self) -> Moment {

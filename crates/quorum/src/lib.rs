@@ -45,6 +45,8 @@ pub struct Config {
     /// the only voter. Decisions that this broker cannot find are lost. Naming the term makes the
     /// override work once, so a flag that is left in place does no harm.
     pub take_over: Option<u64>,
+    /// The newest cluster version of this binary, at which a cluster that it founds begins.
+    pub version: shoal_base::Version,
     pub seed: u64,
 }
 

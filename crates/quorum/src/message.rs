@@ -218,7 +218,16 @@ mod tests {
         };
         let (me, peer, cluster) = (run(1), run(2), ClusterId::default());
         let (rack, join, pinned) = (String::new(), vec![peer.address], Some(cluster));
-        let config = Config { me, rack, join, pinned, logs_of: None, take_over: None, seed: 0 };
+        let config = Config {
+            me,
+            rack,
+            join,
+            pinned,
+            logs_of: None,
+            take_over: None,
+            version: Default::default(),
+            seed: 0,
+        };
         let (disk, now) = (MemoryDisk::new(), Now { at: Moment::START, unix_ms: 0 });
         let mut quorum = Quorum::recover(config, &disk, now).unwrap();
         let mut tell = |body| {

@@ -18,6 +18,7 @@ fn it_is_raised_only_once_every_broker_on_record_supports_it_and_never_lowered()
     let raise =
         |world: &mut World, to| (world.admin(Admin::RaiseVersion(Version(to))), world.image.version.0);
     assert!(restart_as(&mut world, 0, 9, 10) && restart_as(&mut world, 1, 9, 11));
+    assert!(restart_as(&mut world, 2, 9, 9));
     world.fence([2]);
     assert_eq!(raise(&mut world, 10), (Err(RefusalKind::InvalidVersion), 9));
     assert!(restart_as(&mut world, 2, 9, 10));

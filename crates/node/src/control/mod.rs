@@ -114,7 +114,8 @@ impl ControlPlane {
     pub fn recover(config: &Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
         let Config { registration, join, pinned, logs_of, take_over, seed, .. } = config.clone();
         let (me, rack) = (registration.sender(), registration.rack.clone());
-        let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, seed };
+        let version = config.versions.newest;
+        let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, version, seed };
         let quorum = Quorum::recover(of_quorum, disk, now)?;
         Ok(Self {
             me,

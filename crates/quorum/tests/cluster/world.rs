@@ -138,7 +138,16 @@ impl World {
             |&it: &usize| if it == n && machine.calls_itself_by_alias { alias(it) } else { address(it) };
         let join = machine.join.iter().map(dialed).collect();
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
-        let config = Config { me, rack: rack_of(me.id), join, pinned, logs_of: None, take_over, seed };
+        let config = Config {
+            me,
+            rack: rack_of(me.id),
+            join,
+            pinned,
+            logs_of: None,
+            take_over,
+            version: Default::default(),
+            seed,
+        };
         machine.process = None;
         if !self.has_memos {
             machine.disk.discard_memo();

@@ -26,6 +26,7 @@ mod second_lives;
 mod settings;
 mod take_over;
 
+use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
 use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
@@ -76,6 +77,8 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
+        // These begin as the last release, and may be upgraded amid the faults.
+        versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }
 }
 

@@ -71,7 +71,7 @@ pub struct Process {
 }
 
 impl Machine {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(versions: Versions) -> Self {
         Self {
             powered: true,
             process: None,
@@ -81,7 +81,7 @@ impl Machine {
             starvation: None,
             uplink: Uplink::default(),
             slowness: 1,
-            versions: Versions::SUPPORTED,
+            versions,
             take_over: None,
             twin_of: None,
             reverts_to: None,
@@ -200,7 +200,7 @@ impl World {
             registration,
             versions: self.machine(id).versions,
             // An operator who installs another binary also adds a listener, which every image must then have.
-            listeners: (self.machine(id).versions != Versions::SUPPORTED)
+            listeners: (self.machine(id).versions != self.setup.versions)
                 .then(|| ("outside".into(), Endpoint { host: format!("outside{id}"), port: 9095 }))
                 .into_iter()
                 .collect(),

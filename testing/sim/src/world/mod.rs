@@ -64,6 +64,8 @@ pub struct Setup {
     pub strangers_addresses: u16,
     /// A link that is given a longer frame is closed, as a real broker's would be by the receiver.
     pub largest_frame: usize,
+    /// Of the binary that every machine has at first. The cluster begins at the newest.
+    pub versions: shoal_base::Versions,
 }
 
 impl Setup {
@@ -81,6 +83,7 @@ impl Setup {
             has_logins: false,
             strangers_addresses: 2,
             largest_frame: shoal_node::LARGEST_FRAME,
+            versions: shoal_base::Versions::SUPPORTED,
         }
     }
 }
@@ -147,7 +150,7 @@ impl World {
             now: Duration::ZERO,
             skipped: Duration::ZERO,
             dice: Dice::new(setup.seed),
-            machines: (0..setup.brokers).map(|_| Machine::new()).collect(),
+            machines: (0..setup.brokers).map(|_| Machine::new(setup.versions)).collect(),
             network: Network::new(setup.brokers),
             streams: Streams::default(),
             addresses: Addresses::new(setup.brokers),

@@ -30,7 +30,7 @@ fn folders_of_format_10(sim: &Sim) -> usize {
 
 #[test]
 fn a_cluster_goes_forward_and_back_and_no_folder_is_marked_before_the_raise() {
-    script(Setup::of(3), async |sim| {
+    script(Setup { versions: OLD, ..Setup::of(3) }, async |sim| {
         let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
         for versions in [NEW, OLD, NEW] {
             roll(sim, sim.all_but(&[BrokerId(0)]), versions).await;
@@ -54,7 +54,7 @@ fn a_cluster_goes_forward_and_back_and_no_folder_is_marked_before_the_raise() {
 /// Its folder is from before the raise, or empty, so only its peers can tell it.
 #[test]
 fn a_broker_that_is_too_old_exits_without_registering() {
-    apart(async |sim| {
+    apart_on(Setup { versions: OLD, ..Setup::of(8) }, async |sim| {
         let [_, voter, ..] = voters::<5>(sim).await;
         let backups = [voter, A].map(|broker| (broker, sim.copy_disks(broker)));
         roll(sim, sim.brokers(), NEW).await;
@@ -79,12 +79,21 @@ fn a_broker_that_is_too_old_exits_without_registering() {
 
 #[test]
 fn one_that_is_too_new_waits_and_says_for_what() {
-    apart(async |sim| {
+    apart_on(Setup { versions: OLD, ..Setup::of(8) }, async |sim| {
         roll(sim, sim.brokers(), NEW).await;
         restart_as(sim, A, Versions { oldest: Version(10), newest: Version(11) }).await;
         sim.expect_throughout(secs(5), "A stays out", || !sim.image().is_live(A)).await;
         assert!(sim.unready(A).unwrap().contains("cluster version 10"), "{:?}", sim.unready(A));
         while sim.raise_version(NEW.newest).await.is_err() {}
         sim.expect(secs(5), "A joins", || sim.image().is_live(A)).await;
+    });
+}
+
+#[test]
+fn a_new_cluster_begins_at_the_newest_version_of_its_binary() {
+    script(Setup { versions: NEW, ..Setup::of(3) }, async |sim| {
+        written(sim, "t", &sim.brokers()).await;
+        assert_eq!(sim.image().version, NEW.newest);
+        assert_eq!(folders_of_format_10(sim), 6);
     });
 }

@@ -172,7 +172,7 @@ impl Blow {
 
     /// One broker may be put back to the old binary for one run, just before or after the raise.
     pub(super) async fn upgrade(&mut self) {
-        let (sim, old) = (&self.sim.clone(), Versions::SUPPORTED);
+        let (sim, old) = (&self.sim.clone(), self.sim.world().setup.versions);
         let new = Versions { newest: Version(old.newest.0 + 1), ..old };
         let restart_as = |broker, versions| {
             sim.crash(broker);
