@@ -44,8 +44,9 @@ pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use limits::Limits;
 pub use log::{
-    Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, Log, Original, Parting, PastProducers,
-    Provenance, Reign, SequenceCheck,
+    Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
+    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
+    Transactions,
 };
 pub use reads::Reader;
 pub use repair::Patch;
