@@ -1,4 +1,4 @@
-"""The procedures that docs/operations.md gives in prose, followed to the letter. A test runs those that it gives as commands."""
+"""The procedures that docs/runbook.md gives in prose, followed to the letter. A test runs those that it gives as commands."""
 
 import re
 import shutil

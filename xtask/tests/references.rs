@@ -29,3 +29,47 @@ fn every_planted_bug_still_fits() {
         assert!(apply.status().unwrap().success(), "bring {} up to date", patch.display());
     }
 }
+
+/// The anchor that a heading gets in a rendered page.
+fn anchor(heading: &str) -> String {
+    let kept =
+        heading.trim_start_matches('#').trim().chars().filter(|c| c.is_alphanumeric() || " -_".contains(*c));
+    String::from_iter(kept).to_lowercase().replace(' ', "-")
+}
+
+fn pages() -> Vec<PathBuf> {
+    let listed =
+        Command::new("git").args(["ls-files", "*.md", ":!journal"]).current_dir(root()).output().unwrap();
+    String::from_utf8(listed.stdout).unwrap().lines().map(|page| root().join(page)).collect()
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading_that_exist() {
+    let mut broken = Vec::new();
+    for page in pages() {
+        let text = fs::read_to_string(&page).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, fragment) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            let has_heading = || {
+                let text = fs::read_to_string(&target).unwrap();
+                text.lines().any(|line| line.starts_with('#') && anchor(line) == fragment)
+            };
+            if !(target.exists() && (fragment.is_empty() || has_heading())) {
+                broken.push(format!("{}: {link}", page.strip_prefix(root()).unwrap().display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_manuals_index_names_every_page() {
+    let index = fs::read_to_string(root().join("docs/README.md")).unwrap();
+    for page in pages() {
+        if let Ok(name) = page.strip_prefix(root().join("docs")) {
+            assert!(name == "README.md" || index.contains(&format!("]({})", name.display())), "{name:?}");
+        }
+    }
+}

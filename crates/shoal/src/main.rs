@@ -6,6 +6,8 @@ mod connect;
 mod kafka_flags;
 mod position;
 mod print;
+#[cfg(test)]
+mod reference;
 mod units;
 
 use std::io;

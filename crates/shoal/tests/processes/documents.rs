@@ -1,4 +1,4 @@
-//! The commands that the README and the runbook show are run, in order, as they are written.
+//! The commands that the README and the guides show are run, in order, as they are written.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -45,9 +45,20 @@ fn network(which: u32) -> String {
 #[test]
 fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
     let folder = Folder::new();
-    let commands = commands_in("docs/operations.md").replace("10.0.0.", &network(0));
+    let commands = ["operations", "monitoring", "upgrading", "runbook"]
+        .map(|page| commands_in(&format!("docs/{page}.md")))
+        .concat()
+        .replace("10.0.0.", &network(0));
     let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
     folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
+}
+
+#[test]
+fn the_start_leads_to_a_secured_cluster_of_three() {
+    let folder = Folder::new();
+    let commands = commands_in("docs/start.md").replace("127.0.0.", &network(2));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/installed.sh"));
+    folder.start("start", bash(&folder).arg(script)).succeeds();
 }
 
 #[test]

@@ -61,6 +61,28 @@ fn the_dashboard_shows_a_rack_die_and_return() {
     browser.shows("#verdict", &["No contact"]);
 }
 
+/// `UPDATE_EXPECT=1 cargo test --workspace reference` writes the page anew.
+#[test]
+fn the_reference_lists_every_metric() {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic("trips", 1);
+    let mut page = String::new();
+    eventually("the broker to lead", || {
+        page = get(&cluster, "http", "/metrics", &[]).1;
+        page.contains("\nshoal_leaders 1\n")
+    });
+    let told = |prefix| page.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
+    let rows = told("# HELP ").zip(told("# TYPE "));
+    let mut rows =
+        Vec::from_iter(rows.map(|((name, help), (_, kind))| format!("| `{name}` | {kind} | {help} |\n")));
+    rows.sort();
+    let head = "# Metrics\n\nGenerated from what a broker serves at `/metrics`. [Monitoring](../monitoring.md) has the alerts.\n\
+                Every broker reports the `shoal_cluster_` figures as it sees them, so take their `max`.\n\n\
+                | Metric | Type | Meaning |\n|---|---|---|\n";
+    expect_test::expect_file!["../../../../docs/reference/metrics.md"]
+        .assert_eq(&(head.to_owned() + &rows.concat()));
+}
+
 #[test]
 fn promtool_accepts_the_metrics_and_all_that_uses_them() {
     let mut cluster = Cluster::of(1);
@@ -87,7 +109,7 @@ fn promtool_accepts_the_metrics_and_all_that_uses_them() {
     }
     assert_labels_are_served(&alerts, &page);
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(read("docs/operations.md").contains(&format!("| `{alert}` |")), "{alert} is not explained");
+        assert!(read("docs/monitoring.md").contains(&format!("| `{alert}` |")), "{alert} is not explained");
     }
 
     let grafana: Value = serde_json::from_str(&grafana.replace("$__rate_interval", "1m")).unwrap();
