@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, TopicId};
+use shoal_kafka_codec::messages::MetadataRequest;
+use shoal_kafka_codec::{ErrorCode, Header, Writer};
 use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
-use shoal_wire::messages::MetadataRequest;
-use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
 use uuid::Uuid;
 
@@ -71,7 +71,8 @@ impl Handler for MetadataRequest {
                         (Ok(topic), _) => write_topic(&mut writer, topic),
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) if create => {
                             let refusal = rights.to_create(image, name).err();
-                            let error = refusal.unwrap_or_else(|| api.errands.create_on_first_use(name));
+                            let error =
+                                refusal.unwrap_or_else(|| api.forwarded_requests.create_on_first_use(name));
                             write_missing(&mut writer, key, error);
                         }
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {

@@ -1,12 +1,12 @@
 use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Admin, Duty, QuorumStatus, Record, Settings, VoterStatus};
-use shoal_wire::ErrorCode;
-use shoal_wire::messages::describe_quorum_request::{PartitionData, TopicData};
-use shoal_wire::messages::describe_topic_partitions_request::Cursor;
-use shoal_wire::messages::metadata_request::MetadataRequestTopic;
-use shoal_wire::messages::{
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::describe_quorum_request::{PartitionData, TopicData};
+use shoal_kafka_codec::messages::describe_topic_partitions_request::Cursor;
+use shoal_kafka_codec::messages::metadata_request::MetadataRequestTopic;
+use shoal_kafka_codec::messages::{
     ApiVersionsRequest, DescribeQuorumRequest, DescribeTopicPartitionsRequest, MetadataRequest, TopicName,
 };
+use shoal_metadata::{Admin, BrokerState, QuorumStatus, Record, Settings, VoterStatus};
 use uuid::Uuid;
 
 use crate::cluster::{Cluster, TOPIC, UUID};
@@ -57,7 +57,7 @@ fn a_cached_answer_never_outlives_a_change() {
         assert_eq!(look(&mut cluster), (3, vec![(0, 0)]));
         cluster.elect(0, 1);
         assert_eq!(look(&mut cluster), (3, vec![(1, 0)]));
-        cluster.commit([Record::HealthChanged(BrokerId(0), Duty::Fenced.into())]);
+        cluster.commit([Record::HealthChanged(BrokerId(0), BrokerState::Fenced.into())]);
         assert_eq!(look(&mut cluster), (2, vec![(1, 1)]));
         cluster.commit([Record::TopicDeleted(TopicId(0))]);
         assert_eq!(look(&mut cluster), (2, vec![]));
@@ -80,7 +80,8 @@ fn no_client_is_told_that_there_are_no_brokers() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
     let brokers = Vec::from_iter(cluster.brokers[0].replicas.image().brokers().map(|broker| broker.id()));
-    cluster.commit(brokers.into_iter().map(|broker| Record::HealthChanged(broker, Duty::Stopped.into())));
+    cluster
+        .commit(brokers.into_iter().map(|broker| Record::HealthChanged(broker, BrokerState::Stopped.into())));
     cluster.send(client, 12, &about_all());
     assert_eq!(cluster.closed, [client.id]);
 }
@@ -164,8 +165,8 @@ fn any_broker_names_the_controller() {
 fn what_has_configs_is_listed_by_kind() {
     let mut cluster = Cluster::new(1);
     let mut list = |version, kinds: &[i8]| {
-        let request =
-            shoal_wire::messages::ListConfigResourcesRequest::default().with_resource_types(kinds.into());
+        let request = shoal_kafka_codec::messages::ListConfigResourcesRequest::default()
+            .with_resource_types(kinds.into());
         let answer = cluster.ask(0, version, &request);
         let names = Vec::from_iter(answer.config_resources.iter().map(|it| it.resource_name.as_str()));
         (answer.error_code, names.join(" "))

@@ -35,7 +35,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
 use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
-use shoal_view::{Load, Shedding};
+use shoal_status::{Load, Shedding};
 use slab::Slab;
 
 use self::connection::{Connection, Resource, State};
@@ -292,7 +292,7 @@ impl<S: Socket> Scheduler<S> {
         self.room.window.size().is_some()
     }
 
-    /// Adds what only the scheduler knows to the data plane's answer to a checkup.
+    /// Adds what only the scheduler knows to the data plane's answer to a health check.
     pub fn report(&self, load: &mut Load) {
         let waiting = self.queues[Resource::Room].len();
         load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };

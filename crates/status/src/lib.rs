@@ -1,0 +1,21 @@
+//! What an operator sees of a cluster. The command line, the dashboard and the metrics all show these same
+//! judgements, so they cannot disagree.
+//!
+//! The types travel as JSON and are what `--json` prints: fields may be added, but not renamed.
+
+mod census;
+mod findings;
+mod leaderless;
+mod losses;
+mod question;
+mod sample;
+mod status;
+mod traffic;
+
+pub use census::{Counts, TopicSummary};
+pub use leaderless::Leaderless;
+pub use losses::{Losses, SetAside};
+pub use question::{Question, UNLISTED_TAG};
+pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling};
+pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
+pub use traffic::{Meter, Second, Traffic, Waits};

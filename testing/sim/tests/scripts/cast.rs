@@ -1,0 +1,177 @@
+//! The brokers of a story, and the questions that many stories ask.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
+use shoal_base::{BrokerId, Offset, PartitionId};
+use shoal_metadata::{Image, ReplicaState};
+pub use shoal_sim::Way;
+use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+
+/// In [`apart`] these have no vote, and each stands in another rack.
+pub const A: BrokerId = BrokerId(5);
+pub const B: BrokerId = BrokerId(6);
+pub const C: BrokerId = BrokerId(7);
+
+/// Promise 4.
+pub const FAILOVER: Duration = secs(15);
+/// Longer than any patience in a broker, so what has not happened by then will not.
+pub const FOR_GOOD: Duration = secs(20);
+
+/// By then every replica has synced that a write is committed.
+pub const WORD_SPREADS: Duration = ms(50);
+
+/// Five voters besides A, B and C, so that what befalls a replica leaves the controller alone.
+pub fn apart(story: impl AsyncFnOnce(&Sim) + 'static) {
+    apart_on(Setup::of(8), story);
+}
+
+pub fn apart_on(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) {
+    script(setup, async |sim| {
+        await_voters(sim, 5).await;
+        assert!(sim.voters().iter().all(|voter| ![A, B, C].contains(voter)), "{:?}", sim.voters());
+        story(sim).await;
+    });
+}
+
+async fn await_voters(sim: &Sim, count: usize) {
+    let are_seated =
+        || sim.voters().into_iter().filter(|&voter| sim.belief_of(voter).is_trusted).count() == count;
+    sim.expect(secs(60), "the voters are seated", are_seated).await;
+    sim.settle().await;
+}
+
+/// The controller, and then the other voters.
+pub async fn voters<const N: usize>(sim: &Sim) -> [BrokerId; N] {
+    await_voters(sim, N).await;
+    let mut voters = sim.voters();
+    voters.sort_by_key(|&voter| Some(voter) != sim.controller());
+    voters.try_into().unwrap()
+}
+
+/// A partition that the first replica leads, and whose offset 0 all know to be committed.
+pub async fn written(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
+    let partition = sim.create_partition(topic, replicas).await;
+    let mut producer = sim.producer(&partition).await;
+    assert_eq!(producer.write().await, 0);
+    sim.sleep(ms(100)).await;
+    sim.settle().await;
+    (partition, producer)
+}
+
+/// Has the leader commit one more record, which consumers can then read, and cuts its links to these followers before
+/// they hear of that. Returns the record's offset.
+pub async fn committed_unbeknown(
+    sim: &Sim,
+    partition: &TopicPartition,
+    producer: &mut Producer,
+    followers: &[BrokerId],
+) -> Offset {
+    let leader = sim.leader_of(partition).unwrap();
+    let offset = sim.log_of(leader, partition).unwrap().end;
+    if sim.image().settings().takes_one_round() {
+        producer.write().await;
+    } else {
+        followers.iter().for_each(|&it| sim.hang_disk(it, Drive::Logs));
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+    }
+    sim.cut_one_way(&[leader], followers);
+    followers.iter().for_each(|&it| sim.repair_disk(it, Drive::Logs));
+    sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
+    assert!(followers.iter().all(|&it| sim.log_of(it, partition).unwrap().committed <= offset));
+    offset
+}
+
+pub fn replica_state(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> ReplicaState {
+    sim.state_of(partition).unwrap().replica(broker).unwrap().replica_state
+}
+
+/// Kills a follower, and waits until writes no longer wait for it.
+pub async fn drop_follower(sim: &Sim, partition: &TopicPartition, follower: BrokerId) {
+    sim.crash(follower);
+    sim.expect(FAILOVER, "it is dropped", || replica_state(sim, partition, follower) == ReplicaState::Behind)
+        .await;
+    sim.sleep(ms(100)).await;
+}
+
+pub fn leader_in(image: &Image, partition: &TopicPartition) -> Option<BrokerId> {
+    image.topic_named(&partition.topic)?.partitions().next()?.1.leader
+}
+
+pub fn waiting_for(sim: &Sim, partition: &TopicPartition) -> String {
+    let image = sim.image();
+    let id =
+        PartitionId { topic: image.topic_named(&partition.topic).unwrap().id, index: partition.index as u32 };
+    image.waiting_for(id).unwrap_or_default()
+}
+
+/// Ends the power of every machine at once.
+pub fn blackout(sim: &Sim) {
+    sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+}
+
+/// Offers the broker a write, which it must refuse in time and in a way that clients retry.
+pub async fn refusal(sim: &Sim, producer: &mut Producer, at: BrokerId, within: Duration) -> ResponseError {
+    let usual = std::mem::replace(&mut producer.request_timeout, within);
+    let outcome = producer.try_write_at(at).await;
+    producer.request_timeout = usual;
+    match outcome {
+        Err(Trouble::Refused(error)) if error.is_retriable() => error,
+        other => panic!("b{at} gave {other:?} at {:?}, and no refusal within {within:?}", sim.now()),
+    }
+}
+
+/// Asks one broker, once. Returns whether it said yes within the time.
+pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) -> bool {
+    let topic = CreatableTopic::default()
+        .with_name(TopicName(topic.to_owned().into()))
+        .with_num_partitions(1)
+        .with_replication_factor(2);
+    let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
+    sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
+}
+
+/// As [`apart`], under the defaults and with one round for each write.
+pub fn apart_in_either_mode(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
+    apart(story.clone());
+    apart_in_one_round(story);
+}
+
+pub fn apart_in_one_round(story: impl AsyncFnOnce(&Sim) + 'static) {
+    apart(async move |sim| {
+        sim.take_one_round().await;
+        story(sim).await;
+    });
+}
+
+/// Files of a record that was committed unbeknown to the broker. With one round it may have been acknowledged, which raises an alarm.
+pub fn files_set_aside_unbeknown(sim: &Sim, broker: BrokerId) -> u32 {
+    let files = sim.image().broker(broker).unwrap().set_aside.clone();
+    if sim.image().settings().takes_one_round() { files.committed_files } else { files.unconfirmed_files }
+}
+
+/// Waits until every disk knows that the last acknowledged write is committed, if they do not yet.
+pub async fn let_word_spread(sim: &Sim) {
+    if sim.image().settings().takes_one_round() {
+        sim.sleep(WORD_SPREADS).await;
+    }
+}
+
+/// How the name of the file ends, if a broker went down just as offset 1 of `t` was acknowledged. Both raise an alarm.
+pub fn last_write_set_aside(sim: &Sim) -> &'static str {
+    if sim.image().settings().takes_one_round() { ".t-0.1-2.uncertain" } else { ".t-0.1-2.committed" }
+}
+
+/// As [`apart`], once in each [`Way`].
+pub fn apart_going_on(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
+    for way in Way::BOTH {
+        let story = story.clone();
+        apart(async move |sim| {
+            way.prepare(sim).await;
+            story(sim).await;
+        });
+    }
+}

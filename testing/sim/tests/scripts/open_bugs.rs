@@ -1,0 +1,183 @@
+//! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
+//! When one passes, take its mark away, and bring its entry in the WAL and the README's known issues up to date.
+
+use shoal_sim::{
+    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
+};
+
+use crate::cast::*;
+use crate::starvation::{deafen, failovers};
+use crate::write_stalls::longest_write_stall;
+
+fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
+    sim.leader_of(partition).is_some_and(|leader| sim.is_up(leader))
+}
+
+#[test]
+#[should_panic(expected = "a stuck data thread gave no refusal")]
+fn stuck_thread_cannot_refuse() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.pause_data(A);
+        producer.request_timeout = secs(5);
+        let outcome = producer.try_write_at(A).await;
+        assert!(matches!(outcome, Err(Trouble::Refused(_))), "a stuck data thread gave no refusal");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the one sound replica leads")]
+fn wiped_plus_dead_stops() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        [A, B, C].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.wipe(B, &[Drive::Logs]);
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.expect(secs(10), "the one sound replica leads", || is_led(sim, &partition)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "one of two sound replicas leads")]
+fn two_of_three_return_in_vain() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, B).await;
+        [A, C].into_iter().for_each(|broker| sim.cut_power(broker));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.expect(secs(10), "one of two sound replicas leads", || is_led(sim, &partition)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a broker that restarts beside broken hooks serves again")]
+fn broken_hook_stops_brokers() {
+    script(Setup { floating: Some(Floating::Hook), ..Setup::of(3) }, async |sim| {
+        let [.., restarted] = voters::<3>(sim).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_hook_fault(broker, Some(HookFault::Fails)));
+        sim.crash(restarted);
+        sim.sleep(secs(5)).await;
+        sim.start(restarted);
+        let what = "a broker that restarts beside broken hooks serves again";
+        sim.expect(FAILOVER, what, || sim.image().is_live(restarted)).await;
+    });
+}
+
+/// To the broker this looks just as the next story does, and here it must serve the user.
+#[test]
+fn a_user_logs_in_while_no_voter_is_heard() {
+    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
+        sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
+        sim.sleep(secs(1)).await;
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.sleep(secs(30)).await;
+        assert!(sim.log_in(A, "ann").await.is_ok());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the restarted replica leads in place of a useless leader")]
+fn demoted_leader_keeps_it() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.crash(B);
+        sim.hang_disk(A, Drive::Logs);
+        sim.cut(&[A], &[B]);
+        sim.start(B);
+        let what = "the restarted replica leads in place of a useless leader";
+        sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose disk crawls is replaced beside voters whose disks do")]
+fn slow_voters_demote_nobody() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(2500));
+        producer.enqueue(1).await;
+        let what = "a leader whose disk crawls is replaced beside voters whose disks do";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a deaf broker is replaced in 6 s on very busy cores")]
+fn starved_failover_is_late() {
+    assert!(
+        failovers(8, ms(1200), deafen).into_iter().all(|took| took <= secs(6)),
+        "a deaf broker is replaced in 6 s on very busy cores"
+    );
+}
+
+#[test]
+#[should_panic(expected = "writes resume beside a slow leader of which nobody complains")]
+fn slow_and_lossy_leader() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(400));
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        assert!(write_stall <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose journal is late most of the time is replaced")]
+fn sometimes_in_time() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.spawn(async move |_| {
+            loop {
+                producer.write().await;
+            }
+        });
+        sim.spawn(async |sim| {
+            loop {
+                sim.delay_jobs(A, JobKind::Wal, ms(2800));
+                sim.sleep(ms(2700)).await;
+                sim.delay_jobs(A, JobKind::Wal, ms(0));
+                sim.sleep(ms(400)).await;
+            }
+        });
+        let what = "a leader whose journal is late most of the time is replaced";
+        sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
+/// B is reverted and elected. A has the last write, but has restarted with a full disk, and so cannot lead in its place.
+async fn revert_beside_a_full_holder(sim: &shoal_sim::Sim) {
+    let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+    let snapshot = sim.copy_disks(B);
+    let last = producer.write().await;
+    sim.waive_all();
+    sim.filter(&sim.all_but(&[B]), &[B], shoal_sim::Cut::Udp);
+    sim.revert(&snapshot);
+    sim.crash(A);
+    sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+    sim.fill_disk(A, shoal_sim::Drive::Logs, 0);
+    sim.start(A);
+    sim.sleep(ms(1000)).await;
+    sim.heal();
+    sim.settle().await;
+    let is_kept = [A, B].iter().all(|&it| sim.log_of(it, &partition).unwrap().end > last);
+    assert!(is_kept, "the last write outlasts a reverted leader");
+}
+
+#[test]
+#[should_panic(expected = "the last write outlasts a reverted leader")]
+fn reverted_leader_cuts_the_last_writes() {
+    apart_in_one_round(revert_beside_a_full_holder);
+}
+
+#[test]
+fn with_two_rounds_a_reverted_leader_yields_to_a_full_holder() {
+    apart(revert_beside_a_full_holder);
+}
