@@ -5,7 +5,8 @@ import threading
 import time
 
 import wire
-from record import AGING, AGING_PARTITIONS, SHORT_RETENTION, TURN, sleep_until
+from record import AGING, AGING_PARTITIONS, SHORT_RETENTION, TURN
+from shoal_rig.shell import sleep_until
 
 
 def operate(probes, turn, topic):

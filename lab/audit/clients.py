@@ -8,7 +8,8 @@ from multiprocessing import Process, Value
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
-from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
+from record import PARTITIONS, TOPIC, Recorder, name_of
+from shoal_rig.shell import sleep_until
 
 WRITERS = {
     "idempotent": {"enable.idempotence": True},

@@ -13,9 +13,11 @@ from pathlib import Path
 import options
 import schedule
 import wire
-from broker import Broker, shell
-from network import Network
-from record import Recorder, sleep_until
+from broker import Broker
+from record import Recorder
+from shoal_rig.broker import found, lose_memory
+from shoal_rig.network import Uplink
+from shoal_rig.shell import sleep_until
 
 DAY = 86_400
 
@@ -23,7 +25,7 @@ DAY = 86_400
 class Host:
     def __init__(self, run):
         self.run, self.recorder = run, Recorder(run.out, f"host{run.id}")
-        self.broker, self.network = Broker(run, self.recorder), Network(run.hosts[run.id])
+        self.broker, self.network = Broker(run, self.recorder), Uplink(run.hosts[run.id])
 
     def harm(self, fault, victims, undo):
         """Puts a fault in force, and tells `undo` how to end it. Returns what was left to chance."""
@@ -45,7 +47,7 @@ class Host:
                 hold(broker.outage())
                 broker.forget(restore=fault.kind == "old")
                 if dice.random() < 0.5:
-                    broker.lose_memory()
+                    lose_memory(broker.data)
             case "rot":
                 hold(broker.outage())
                 return broker.rot(dice)
@@ -60,8 +62,8 @@ class Host:
                 hold(broker.full(spare := dice.choice([0, 1 << 20, 30 << 20])))
                 return spare
             case "clock":  # Two of these together stay under the week after which committed offsets expire.
-                broker.shift_clock(seconds := dice.choice([-1, 1]) * dice.choice([5, 3600, 3 * DAY]))
-                undo.callback(broker.shift_clock, 0)
+                broker.harm.set(seconds := dice.choice([-1, 1]) * dice.choice([5, 3600, 3 * DAY]))
+                undo.callback(broker.harm.set)
                 return seconds
             case "unplug":
                 hold(network.dropping(everyone, everyone))
@@ -154,14 +156,14 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     host.broker.start()
     if host.run.id == 0:
-        host.broker.found()
+        found(host.run.shoal, host.run.hosts[:3])
     threading.Thread(target=host.follow_schedule, daemon=True).start()
     while time.time() < host.run.end + 300 and not stopped.is_set():
         host.note_busiest_thread()
         host.broker.revive()
     host.broker.end(signal.SIGKILL)
-    host.broker.lose_memory()
-    shell("umount", host.broker.disk)
+    lose_memory(host.broker.data)
+    host.broker.disk.unmount()
 
 
 if __name__ == "__main__":

@@ -12,7 +12,8 @@ import keyed
 import options
 import wire
 from probes import Probes
-from record import AGING, AGING_PARTITIONS, FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder, sleep_until
+from record import AGING, AGING_PARTITIONS, FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder
+from shoal_rig.shell import sleep_until
 
 
 def create_topic(run, topic, partitions, settings=None):

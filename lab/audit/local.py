@@ -8,17 +8,15 @@ import sys
 import time
 from pathlib import Path
 
-from network import ip
+from shoal_rig.network import Router
+from shoal_rig.shell import PRIVATE
 
 HERE = Path(__file__).parent
-ROUTER, CLIENTS = "10.98.0.254", "10.98.0.100"
+ROUTER, CLIENTS = Router("10.98.0.254"), "10.98.0.100"
 
 
 def start_on(name, address, program, *words):
-    ip(f"netns add {name}", f"link add {name} type veth peer name eth0 netns {name}", f"addr add {ROUTER}/32 dev {name}",
-       f"link set {name} up", f"route add {address}/32 dev {name}")
-    for line in ("link set lo up", f"addr add {address}/32 dev eth0", "link set eth0 up", f"route add default via {ROUTER} dev eth0 onlink"):
-        subprocess.run(["ip", "-n", name, *line.split()], check=True)
+    ROUTER.add_host(name, address)
     return subprocess.Popen(["ip", "netns", "exec", name, sys.executable, HERE / program, *map(str, words)])
 
 
@@ -36,11 +34,9 @@ def main():
     parser.add_argument("--short", action="store_true", help="judge only what a run of a minute can show")
     run, for_hosts = parser.parse_known_args()
     if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
-        os.execvp("unshare", [*"unshare --net --mount --pid --mount-proc --kill-child".split(), sys.executable, *sys.argv])
+        os.execvp("unshare", [*PRIVATE, sys.executable, *sys.argv])
     run.out.mkdir(parents=True)
-    os.makedirs("/run/netns", exist_ok=True)
-    subprocess.run("mount -t tmpfs netns /run/netns".split(), check=True)
-    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    ROUTER.start()
 
     print(f"seed {run.seed}", flush=True)
     addresses = [f"10.98.0.{number + 1}" for number in range(run.brokers)]

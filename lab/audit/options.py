@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from record import CLIENT_PORT
+from shoal_rig.client import CLIENT_PORT
 
 CALM_END = 25  # seconds of load after the last fault, more than the 15 that are promised
 

@@ -8,7 +8,8 @@ from contextlib import suppress
 
 import aging
 import wire
-from record import PARTITIONS, RACKS, TOPIC, Recorder, name_of, sleep_until
+from record import PARTITIONS, RACKS, TOPIC, Recorder, name_of
+from shoal_rig.shell import sleep_until
 
 
 class Probes:

@@ -10,7 +10,6 @@ KEYED, KEYED_PARTITIONS = "keyed", 3
 FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps
 AGING, AGING_PARTITIONS = [f"aging{number}" for number in range(8)], 6  # the topics whose retention keeps changing
 SHORT_RETENTION, TURN = 10, 5  # seconds: what each of them keeps during its turn, and how long that lasts
-CLIENT_PORT, PEER_PORT, HTTP_PORT = 9092, 9093, 9094
 
 
 class Recorder:
@@ -27,7 +26,3 @@ class Recorder:
 def name_of(value):
     """`writer:number:checksum`, so that a record with one changed byte is another record."""
     return f"{value.split(b' ', 1)[0].decode(errors='replace')}:{zlib.crc32(value):x}"
-
-
-def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))

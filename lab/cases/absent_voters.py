@@ -9,7 +9,8 @@ from contextlib import suppress
 
 from admitted import setting_after_snapshots, snapshots
 from quorums import ONE, cli_at, place, put, voters
-from rig import FAULT, case, host, hundred_records, lost, until
+from rig import FAULT, case, host, hundred_records, lost
+from shoal_rig.shell import until
 
 
 def awaited(cluster, broker):

@@ -2,7 +2,9 @@
 
 from admitted import snapshots
 from quorums import put
-from rig import FAULT, batch, case, hundred_records, lost, until
+from rig import FAULT, case, hundred_records, lost
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 @case

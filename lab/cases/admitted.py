@@ -11,7 +11,10 @@ from doors import PASSWORD, do, locked
 from promises import write_error
 from quorums import DAY, ONE, put, set_retention
 from replicas import eight_brokers, place, readable
-from rig import FAULT, LIBC, NO_ANSWER, ask, batch, case, host, hundred_records, lost, put_back, sh, string, until
+from rig import FAULT, LIBC, ask, case, host, hundred_records, lost
+from shoal_rig.codec import NO_ANSWER, batch, string
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh, until
 
 
 @case

@@ -3,7 +3,9 @@ import os, struct, subprocess, sys, time
 
 from given_up import CLIENTS, DELETES, mend_for_peers_first, retention
 from quorums import cli_at, look_through, set_retention
-from rig import FAULT, ask, batch, case, connect, host, sh, string, until
+from rig import FAULT, ask, case, connect, host
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
 
 
 @case

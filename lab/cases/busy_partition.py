@@ -7,7 +7,8 @@ import time
 
 from catching_up import partitions
 from quorums import place
-from rig import FAULT, about, batch, case, connect, frame
+from rig import FAULT, case, connect, frame
+from shoal_rig.codec import about, batch
 
 
 @case

@@ -4,7 +4,8 @@ import struct
 import threading
 import time
 
-from rig import FAULT, NO_ANSWER, ask, batch, case, connect, frame, string
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.codec import NO_ANSWER, batch, string
 
 PARTITIONS = 60
 

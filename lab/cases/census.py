@@ -5,7 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import combinations, groupby
 
-from rig import FAULT, ask, case, string, until
+from rig import FAULT, ask, case
+from shoal_rig.codec import string
+from shoal_rig.shell import until
 
 MOMENT_S = 3  # as in the storm
 

@@ -1,7 +1,8 @@
 """Stock librdkafka clients through a clean stop and start of the whole cluster."""
 import os, signal, subprocess, sys, time
 
-from rig import FAULT, case, host, until
+from rig import FAULT, case, host
+from shoal_rig.shell import until
 
 CLIENT = """
 import sys, time

@@ -9,7 +9,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from addresses import floating
-from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host, sh, string, until
+from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host
+from shoal_rig.codec import string
+from shoal_rig.shell import sh, until
 
 # No client with stock settings gives up on a silent broker by itself as soon as this.
 TOO_LONG_S = 10

@@ -5,20 +5,19 @@ import struct
 import threading
 import time
 
-import rig
-from rig import FAULT, NO_ANSWER, about, ask, case, sized, unsigned, until
+from rig import FAULT, ask, case
+from shoal_rig import codec
+from shoal_rig.codec import NO_ANSWER, about
+from shoal_rig.shell import until
 
 try:
     from google_crc32c import value as crc32c
 except ImportError:  # slow, but it is needed only for a few batches
-    crc32c = rig.crc32c
+    crc32c = codec.crc32c
 
 
 def keyed(pairs):
-    records = b"".join(sized(b"\0\0" + unsigned(2 * n) + sized(key) + sized(value) + b"\0") for n, (key, value) in enumerate(pairs))
-    now = int(time.time() * 1000)
-    body = struct.pack(">hiqqqhii", 0, len(pairs) - 1, now, now, -1, -1, -1, len(pairs)) + records
-    return struct.pack(">qiibI", 0, len(body) + 9, -1, 2, crc32c(body)) + body
+    return codec.batch_of(pairs, checksum=crc32c)
 
 
 @case

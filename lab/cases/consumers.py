@@ -6,7 +6,9 @@ import subprocess
 import threading
 import time
 
-from rig import FAULT, HERE, ask, batch, case, host, string, until
+from rig import FAULT, HERE, ask, case, host
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import until
 
 JAVA = """
 import java.util.*; import java.time.*; import org.apache.kafka.clients.consumer.*; import org.apache.kafka.common.serialization.*;

@@ -2,8 +2,9 @@
 import subprocess
 import time
 
-from quorums import look_through, place, put, voters
-from rig import FAULT, batch, case, until
+from quorums import look_through, place, voters
+from rig import FAULT, case
+from shoal_rig.shell import until
 
 
 @case

@@ -3,8 +3,10 @@
 import time
 
 from quorums import put
-from rig import FAULT, batch, case, until
+from rig import FAULT, case
 from running_time import await_date
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 @case

@@ -4,7 +4,9 @@ import struct
 import time
 
 from quorums import place, put
-from rig import FAULT, about, ask, batch, case, unsigned, until
+from rig import FAULT, ask, case
+from shoal_rig.codec import about, batch, unsigned
+from shoal_rig.shell import until
 
 
 def move(cluster, replicas):

@@ -7,7 +7,9 @@ import subprocess
 import time
 
 from quorums import look_through, place, put, voters
-from rig import FAULT, batch, case, host, lost, until
+from rig import FAULT, case, host, lost
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 def force(cluster, while_it_asks):

@@ -1,7 +1,9 @@
 """Founding a cluster, growing it from one broker, and starting it from copies of its folders."""
 
 from quorums import cli_at, put, start, voters
-from rig import FAULT, batch, case, host, hundred_records, lost, sh, until
+from rig import FAULT, case, host, hundred_records, lost
+from shoal_rig.codec import batch
+from shoal_rig.shell import sh, until
 
 
 @case

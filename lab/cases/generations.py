@@ -5,7 +5,9 @@ import time
 
 from moved_logs import move
 from quorums import put
-from rig import FAULT, batch, case, until
+from rig import FAULT, case
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 @case

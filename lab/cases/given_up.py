@@ -9,7 +9,9 @@ import threading
 import time
 
 from quorums import cli_at, look_through, place, set_retention
-from rig import FAULT, ask, batch, case, connect, frame, host, sh, string, until
+from rig import FAULT, ask, case, connect, frame, host
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
 
 CLIENTS = "ip saddr 10.9.0.254"
 

@@ -1,6 +1,9 @@
 """Given-up requests about a group's offsets that the network delivers late."""
 import fcntl, os, struct, termios, time
-from rig import FAULT, Reply, about, ask, case, connect, frame, string, until
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.client import answer
+from shoal_rig.codec import about, string
+from shoal_rig.shell import until
 
 
 def commit(offset):
@@ -8,9 +11,9 @@ def commit(offset):
 
 
 def call(broker, api, version, body, client="cases"):
-    with connect(broker) as link, link.makefile("rb") as answer:
+    with connect(broker) as link:
         link.sendall(frame(api, version, body, client))
-        return Reply(answer.read(struct.unpack(">i", answer.read(4))[0])[4:])
+        return answer(link)
 
 
 def committed(broker):

@@ -8,7 +8,9 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewPartitions
 from lower_epochs import N, clients
 from quorums import look_through, place
-from rig import FAULT, case, host, put_back, sh, until
+from rig import FAULT, case, host
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh, until
 
 
 @case

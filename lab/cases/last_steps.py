@@ -5,7 +5,8 @@ import signal
 import time
 
 from quorums import cli_at, start, voters
-from rig import FAULT, case, hundred_records, until
+from rig import FAULT, case, hundred_records
+from shoal_rig.shell import until
 
 
 @case

@@ -4,7 +4,8 @@ import struct
 import threading
 import time
 
-from rig import FAULT, about, ask, batch, case
+from rig import FAULT, ask, case
+from shoal_rig.codec import about, batch
 
 
 @case

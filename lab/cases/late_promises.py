@@ -6,7 +6,9 @@ import struct
 import threading
 import time
 
-from rig import FAULT, NO_ANSWER, ask, batch, case, connect, frame, string, unsigned, until
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.codec import NO_ANSWER, batch, string, unsigned
+from shoal_rig.shell import until
 
 PARTITIONS = range(40)
 

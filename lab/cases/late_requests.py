@@ -8,7 +8,9 @@ import time
 from given_up import deletion, make_anew_and_write, retention
 from given_up_groups import call, commit, committed
 from quorums import put, set_retention
-from rig import FAULT, ask, batch, case, connect, frame, sh, string, until
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
 
 
 @case

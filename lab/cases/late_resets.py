@@ -1,9 +1,9 @@
 """What is left of abandoned-commit."""
 
-import time
 
 from given_up_groups import call, commit, late
-from rig import about, case, frame, string
+from rig import case, frame
+from shoal_rig.codec import about, string
 
 
 @case

@@ -2,8 +2,10 @@
 import os
 import time
 
-from rig import FAULT, batch, case, until
+from rig import FAULT, case
 from running_time import await_date
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 @case

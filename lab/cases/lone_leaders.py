@@ -5,7 +5,9 @@ import struct
 import subprocess
 import time
 
-from rig import FAULT, HERE, about, ask, batch, case, host, until
+from rig import FAULT, HERE, ask, case, host
+from shoal_rig.codec import about, batch
+from shoal_rig.shell import until
 
 JAVA = """
 import java.util.*; import java.time.*; import org.apache.kafka.clients.consumer.*; import org.apache.kafka.common.serialization.*;

@@ -6,7 +6,9 @@ import threading
 import time
 
 from quorums import place, put
-from rig import FAULT, NO_ANSWER, about, ask, batch, case, connect, frame, until
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.codec import NO_ANSWER, about, batch
+from shoal_rig.shell import until
 
 
 def fetch_from_start(broker):

@@ -5,7 +5,8 @@ import threading
 import time
 
 from confluent_kafka import Producer
-from rig import FAULT, HERE, ask, case, host, string
+from rig import FAULT, HERE, ask, case, host
+from shoal_rig.codec import string
 
 JAVA = """
 import java.util.*; import java.time.*; import org.apache.kafka.clients.consumer.*; import org.apache.kafka.common.serialization.*;

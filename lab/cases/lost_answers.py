@@ -6,7 +6,9 @@ import time
 from contextlib import suppress
 from threading import Event, Thread
 
-from rig import FAULT, batch, case, host, until
+from rig import FAULT, case, host
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 
 def lose_one_answer(cluster, api):

@@ -1,6 +1,8 @@
 """Stock clients that run on while their partitions' leader epochs go back."""
-import os, subprocess, threading, time
-from rig import FAULT, HERE, case, host, put_back, sh, until
+import subprocess, threading, time
+from rig import FAULT, HERE, case, host
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh, until
 JAVA = """
 import java.util.*; import java.time.*; import org.apache.kafka.clients.consumer.*; import org.apache.kafka.common.serialization.*;
 public class Tail { public static void main(String[] a) {

@@ -3,10 +3,12 @@ import os
 import shutil
 import struct
 import time
-from collections import Counter
 
 from quorums import look_through
-from rig import FAULT, ask, batch, case, put_back, sh, string, until
+from rig import FAULT, ask, case
+from shoal_rig.codec import batch, string
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh, until
 
 COUNT = int(os.environ.get("PARTITIONS", 3000))
 

@@ -4,13 +4,15 @@ import threading
 import time
 from pathlib import Path
 
-from rig import FAULT, NO_ANSWER, about, ask, batch, case, connect, frame, sh, until
+from rig import FAULT, ask, case, connect, frame
+from shoal_rig.codec import NO_ANSWER, about, batch
+from shoal_rig.disk import Disk
 
 
 @case
 def deletion_on_full_disk_hangs(cluster):
     disk = cluster.data(1)
-    sh(f"truncate -s 1G {disk}.img && mkfs.ext4 -q -N {65536 if FAULT else 200000} {disk}.img && mkdir {disk} && mount -o loop {disk}.img {disk}")
+    Disk(disk).make("1G", "-N", 65536 if FAULT else 200000)
     cluster.grow(1)
     cluster.create("t", "--partitions 1 --set segment.bytes=1024"), cluster.create("other")
     one = batch(b"k", b"v" * 600)

@@ -1,8 +1,9 @@
 """A live client's admin work after a short hold."""
-import collections, os, signal, struct, threading, time
+import collections, os, struct, threading, time
 
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
-from rig import FAULT, batch, case, connect, frame, host, string, until
+from rig import FAULT, case, connect, frame, host
+from shoal_rig.codec import string
 
 
 def stall(cluster, asked):

@@ -21,7 +21,9 @@ from disks import FILLER, files_with, named
 from doors import NEW_KEY, call, produce
 from quorums import ONE, new_producer, place, put, start, voters
 from replicas import in_sync, reassign
-from rig import FAULT, HERE, LIBC, about, ask, batch, case, connect, frame, host, hundred_records, lost, sh, string, until
+from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host, hundred_records, lost
+from shoal_rig.codec import about, batch, string
+from shoal_rig.shell import sh, until
 
 
 def status(cluster):

@@ -6,7 +6,9 @@ import subprocess
 import threading
 import time
 
-from rig import FAULT, HERE, NO_ANSWER, case, frame, host, sh, until
+from rig import FAULT, HERE, case, frame, host
+from shoal_rig.codec import NO_ANSWER
+from shoal_rig.shell import sh, until
 
 PROXY = "127.0.0.1"
 

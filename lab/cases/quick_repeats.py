@@ -4,7 +4,9 @@ import os, struct, time
 from doors import call
 from given_up import creation, deletion
 from quorums import cli_at
-from rig import FAULT, batch, case, connect, frame, sh, string, until
+from rig import FAULT, case, connect, frame
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
 
 
 @case

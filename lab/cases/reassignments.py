@@ -5,7 +5,8 @@ import struct
 import time
 
 from quorums import place, put
-from rig import FAULT, ask, batch, case, unsigned, until
+from rig import FAULT, ask, case
+from shoal_rig.codec import batch, unsigned
 
 
 def reassign_t(broker, replicas):

@@ -8,7 +8,8 @@ import time
 from http.client import HTTPSConnection
 
 from quorums import start
-from rig import FAULT, case, host, sh, until
+from rig import FAULT, case, host
+from shoal_rig.shell import sh, until
 
 NEW_KEY = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 NEW_CERTIFICATE = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"

@@ -6,7 +6,8 @@ from unittest import mock
 
 from given_up import deletion, make_anew_and_write
 from quorums import cli_at
-from rig import FAULT, case, connect, frame, string
+from rig import FAULT, case, connect, frame
+from shoal_rig.codec import string
 
 
 @case

@@ -2,7 +2,9 @@
 import time
 
 from quorums import put
-from rig import FAULT, batch, case, until
+from rig import FAULT, case
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
 
 DAY = 86_400
 

@@ -3,7 +3,9 @@ import signal
 import struct
 import time
 
-from rig import FAULT, about, ask, batch, case, connect, frame, until
+from rig import FAULT, case, connect, frame
+from shoal_rig.codec import about, batch
+from shoal_rig.shell import until
 
 
 @case

@@ -5,7 +5,9 @@ from contextlib import suppress
 
 from doors import PASSWORD, dial, locked, login, write
 from replicas import asking
-from rig import FAULT, NO_ANSWER, case, until
+from rig import FAULT, case
+from shoal_rig.codec import NO_ANSWER
+from shoal_rig.shell import until
 
 
 @case

@@ -8,7 +8,9 @@ import time
 from disks import FILLER, fail_reads, files_with, flip, grow_with_bad_reads, named, push_out_of_memory, read_until
 from promises import copies, status
 from quorums import ONE, cli_at, look_through, place, put, return_empty, start, voters
-from rig import FAULT, batch, case, hundred_records, lost, sh, until
+from rig import FAULT, case, hundred_records, lost
+from shoal_rig.codec import batch
+from shoal_rig.shell import sh, until
 
 
 def is_whole(cluster, written, seconds=60):

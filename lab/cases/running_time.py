@@ -4,7 +4,9 @@ import struct
 import time
 
 from quorums import put
-from rig import FAULT, about, ask, batch, case, until
+from rig import FAULT, ask, case
+from shoal_rig.codec import about, batch
+from shoal_rig.shell import until
 
 DAY = 86_400
 

@@ -5,7 +5,10 @@ import struct
 import threading
 import time
 
-from rig import FAULT, HERE, NO_ANSWER, about, ask, batch, case, sh, string, until
+from rig import FAULT, ask, case
+from shoal_rig.broker import Harm
+from shoal_rig.codec import NO_ANSWER, about, batch, string
+from shoal_rig.shell import sh, until
 
 QUIET = 24
 
@@ -24,7 +27,7 @@ def write(partition, topic, records):
 @case
 def busy_log_starves_scrub(cluster):
     # The first scrub is due minutes after the start. So harm's clock is made the monotonic one, and is put forward.
-    source = (HERE / "harm.c").read_text().replace("clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE", "clock == CLOCK_MONOTONIC")
+    source = Harm.SOURCE.read_text().replace("clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE", "clock == CLOCK_MONOTONIC")
     (cluster.folder / "harm.c").write_text(source)
     sh(f"cc -shared -fPIC -o {cluster.folder}/harm.so {cluster.folder}/harm.c -ldl")
     cluster.grow(3)

@@ -8,7 +8,9 @@ import time
 from quorums import ONE, cli_at, found_by_names, look_through, lost, name_hosts, new_producer, no_writes, place, put, settle, start, verdict, voters
 from replicas import eight_brokers
 from replicas import place as place_with
-from rig import FAULT, about, ask, batch, case, connect, host, hundred_records, sh, until
+from rig import FAULT, ask, case, connect, host, hundred_records
+from shoal_rig.codec import about, batch
+from shoal_rig.shell import sh, until
 
 
 @case

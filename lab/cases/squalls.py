@@ -6,7 +6,9 @@ from threading import Thread
 
 from promises import commit
 from quorums import ONE, cli_at, look_through, put, set_retention
-from rig import FAULT, about, ask, case, connect, frame, hundred_records, string, until
+from rig import FAULT, ask, case, connect, frame, hundred_records
+from shoal_rig.codec import about, string
+from shoal_rig.shell import until
 
 
 @case

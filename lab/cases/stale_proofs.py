@@ -6,7 +6,9 @@ import time
 
 from given_up import deletion
 from quorums import cli_at, look_through
-from rig import FAULT, batch, case, connect, frame, string, until
+from rig import FAULT, case, connect, frame
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import until
 
 
 @case

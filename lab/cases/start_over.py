@@ -3,7 +3,9 @@ import os
 import time
 
 from quorums import look_through, place, put, voters
-from rig import FAULT, batch, case, sh, until
+from rig import FAULT, case
+from shoal_rig.codec import batch
+from shoal_rig.shell import sh, until
 
 
 def lose_one_record(cluster, keys, meanwhile=lambda: None):

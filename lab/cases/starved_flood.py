@@ -6,7 +6,8 @@ import sys
 import time
 from contextlib import suppress
 
-from rig import FAULT, HERE, ask, case, sh
+from rig import FAULT, HERE, ask, case
+from shoal_rig.shell import sh
 
 PASSWORD = "a-long-password"
 

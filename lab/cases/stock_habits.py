@@ -10,7 +10,9 @@ from itertools import pairwise
 
 from answers import call, stock
 from confluent_kafka import KafkaException, Producer
-from rig import FAULT, about, batch, case, connect, frame, host, sh, until
+from rig import FAULT, case, connect, frame, host
+from shoal_rig.codec import about, batch
+from shoal_rig.shell import sh, until
 
 
 def skipped_by_brod(topic, count, client):

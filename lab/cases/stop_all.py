@@ -8,7 +8,8 @@ from contextlib import suppress
 from threading import Event, Thread
 
 from confluent_kafka import Producer
-from rig import FAULT, NO_ANSWER, ask, case, host
+from rig import FAULT, ask, case, host
+from shoal_rig.codec import NO_ANSWER
 
 
 @case

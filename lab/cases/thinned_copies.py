@@ -2,7 +2,8 @@
 import time
 
 from quorums import look_through, place, voters
-from rig import FAULT, case, until
+from rig import FAULT, case
+from shoal_rig.shell import until
 
 
 @case

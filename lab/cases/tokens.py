@@ -8,8 +8,11 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from doors import PASSWORD, call, do, enter, locked, login, say, write
-from rig import NO_ANSWER, case, frame, host, string, until
+from doors import PASSWORD, call, do, enter, locked, login, write
+from rig import case, frame, host
+from shoal_rig.client import say
+from shoal_rig.codec import NO_ANSWER, string
+from shoal_rig.shell import until
 from stock_admins import FETCHED
 
 ISSUER = "http://127.0.0.1:8099"

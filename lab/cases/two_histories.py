@@ -4,8 +4,11 @@ import shutil
 import time
 from collections import Counter
 
-from quorums import look_through, place, put, voters
-from rig import FAULT, batch, case, put_back, sh, until
+from quorums import look_through, place, put
+from rig import FAULT, case
+from shoal_rig.codec import batch
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh
 
 
 @case

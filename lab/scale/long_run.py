@@ -13,7 +13,8 @@ from pathlib import Path
 from time import monotonic
 
 import probe
-from cluster import Cluster, on_host
+from cluster import Cluster
+from shoal_rig.network import on_host
 from systems import CLIENT_PORT
 
 HERE = Path(__file__).resolve().parent
@@ -64,7 +65,7 @@ class LongRun:
         for _ in range(600):
             time.sleep(0.1)
             with suppress(OSError):
-                if probe.read_metadata(probe.metadata(self.brokers[0].host))[0] == len(self.brokers):
+                if len(probe.view(self.brokers[0].host).brokers) == len(self.brokers):
                     break
         if self.client(self.shoal, "settings", "set", *SETTINGS, "--bootstrap", self.bootstrap).wait():
             self.fail("no cluster formed", "broker0.log")
@@ -128,7 +129,7 @@ def of_process(pid):
 
 def of_disk(broker):
     """As the file system counts, so that a deleted file that is still open counts too."""
-    disk, log = os.statvfs(broker.disk), broker.data / "metadata/log"
+    disk, log = os.statvfs(broker.folder), broker.data / "metadata/log"
     return {
         "disk_mb": (disk.f_blocks - disk.f_bfree) * disk.f_frsize >> 20,
         "files": disk.f_files - disk.f_ffree,

@@ -6,7 +6,7 @@ from collections import namedtuple
 from pathlib import Path
 from time import monotonic
 
-from cluster import run
+from shoal_rig.shell import run
 from systems import PEER_PORT
 
 # But for the time, each is a list with an entry for every broker. Bytes are those between brokers, with headers.

@@ -9,8 +9,11 @@ from time import monotonic
 
 import meters
 import probe
-from cluster import Broker, Cluster, each, on_host, run
+from cluster import Broker, Cluster
 from diagnosis import Diagnosis
+from shoal_rig.codec import view
+from shoal_rig.network import on_host
+from shoal_rig.shell import each, run
 from systems import CLIENT_PORT
 
 TOPICS, WRITES_PER_BROKER_S = 5, 2
@@ -78,7 +81,7 @@ class Story:
         began = monotonic()
         self.cluster.found(self.brokers)
         for when, answer, _ in self.answers(self.brokers[-1], "no cluster formed"):
-            if probe.read_metadata(answer)[0] == len(self.brokers):
+            if len(view(answer).brokers) == len(self.brokers):
                 return round(when - began, 1)
 
     def start_load(self):
@@ -153,7 +156,7 @@ class Story:
         """Seconds until `holds` was true of every partition, and stayed so."""
         good_since = None
         for when, answer in reversed(seen):
-            if not all(map(holds, probe.read_metadata(answer)[1].values())):
+            if not all(map(holds, view(answer).partitions.values())):
                 break
             good_since = when
         if good_since is None:

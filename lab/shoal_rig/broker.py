@@ -21,7 +21,7 @@ def join_list(seeds: Iterable[str]) -> str:
 
 
 def command(
-    shoal: object, node: int, rack: str, host: str, data: Path, seeds: Iterable[str], **more: object
+    shoal: object, node: int, rack: str, host: str, data: Path, seeds: Iterable[str], /, **more: object
 ) -> list[str]:
     """Each further keyword is a flag, which is added or replaces the usual one."""
     flags = dict(id=node, rack=rack, data_dir=data, listen=f"{host}:{CLIENT_PORT}", peer_listen=f"{host}:{PEER_PORT}")

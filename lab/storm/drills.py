@@ -11,7 +11,9 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from nemesis import CUTS
-from rig import host, put_back, sh, until
+from rig import host
+from shoal_rig.disk import put_back
+from shoal_rig.shell import sh, until
 from talk import in_sync, note, now, producer_id
 
 DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "two_old_disks_first",

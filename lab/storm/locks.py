@@ -7,8 +7,11 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
-from rig import NO_ANSWER, batch, connect, frame, string
-from talk import PASSWORD, call, each, listing, login, note, now
+from rig import connect, frame
+from shoal_rig.client import call
+from shoal_rig.codec import NO_ANSWER, batch, string
+from shoal_rig.codec import listing
+from talk import PASSWORD, login, note, now
 
 DENIED = (29, 31)  # on a topic, and on the cluster
 RIGHTS = {"guest right": "guest read,write --topic plain", "deputy right": "deputy alter --cluster"}
@@ -41,7 +44,7 @@ def guest_writes(broker):
     records = lambda part: struct.pack(">i", len(data := batch(b"probe", names[part].encode()))) + data
     with enter(broker, "guest") as link:
         reply = call(link, frame(0, 3, struct.pack(">hhi", -1, -1, 5000) + listing(PARTS, records)))
-    answers = {part: reply.take("hqq")[:2] for part in each(reply)}
+    answers = {part: reply.take("hqq")[:2] for part in reply.partitions()}
     for part, (error, offset) in answers.items():
         error or note("ack", start, name=names[part], topic=part[0], partition=part[1], offset=offset, by=broker)
     for error in {error for error, _ in answers.values()} & {0, *DENIED}:

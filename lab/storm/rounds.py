@@ -11,7 +11,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from rig import Cluster, sh
+from rig import Cluster
+from shoal_rig.shell import PRIVATE, sh
 
 
 def say(words: object) -> None:
@@ -27,9 +28,7 @@ def apart(parser: argparse.ArgumentParser) -> Iterator[tuple[Cluster, argparse.N
     parser.add_argument("--keep", help="a folder for the brokers' logs")
     options = parser.parse_args()
     if os.getpid() != 1:
-        sys.exit(
-            subprocess.call(["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
-        )
+        sys.exit(subprocess.call([*PRIVATE, sys.executable, *sys.argv]))
     sh("ip link set lo up")
     os.environ["STORM_HISTORY"] = os.devnull
     with tempfile.TemporaryDirectory() as folder:

@@ -1,15 +1,12 @@
 """One producer that sends each record as soon as the last is answered. `shoal bench` cannot: its timer is too coarse."""
 
 import struct
-import sys
 import time
-from pathlib import Path
 from typing import Any
 
 from rig import Rig, request
-
-sys.path.append(str(Path(__file__).resolve().parent.parent / "audit"))
-from wire import crc32c, one_partition, pack
+from shoal_rig import codec
+from shoal_rig.codec import about, blob, pack
 
 TOPIC = "lone"
 CHECKSUM_AT = 17
@@ -17,16 +14,14 @@ CHECKSUM_AT = 17
 
 def batch(producer: int, sequence: int) -> bytes:
     """Of one record with no key and 240 bytes of value."""
-    record, now = b"\xee\x03\0\0\0\x01\xe0\x03" + b"%240d\0" % sequence, int(time.time() * 1000)
-    checked = pack("hiqqqhii", 0, 0, now, now, producer, 0, sequence, 1) + record
-    return pack("qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
+    return codec.batch(None, b"%240d" % sequence, producer=(producer, 0, sequence))
 
 
 def write(rig: Rig, count: int) -> dict[str, Any]:
     """Writes so many records, reads them back, and reports as `Rig.bench` does."""
     rig.client("topic", "create", TOPIC, "--partitions", 1, "--copies", 3).wait()
     time.sleep(2)
-    leader = rig.hosts[rig.metadata(rig.hosts[0])[1][TOPIC, 0][0]]
+    leader = rig.hosts[rig.view(rig.hosts[0]).partitions[TOPIC, 0].leader]
     with rig.connect(leader) as connection, connection.makefile("rb") as replies:
 
         def ask(frame: bytes) -> bytes:
@@ -35,17 +30,17 @@ def write(rig: Rig, count: int) -> dict[str, Any]:
 
         (producer,) = struct.unpack_from(">10xq", ask(request(22, 0, pack("hi", -1, 1000))))
         batches, waits = [batch(producer, sequence) for sequence in range(count)], []
-        head = pack("hhi", -1, -1, 5000) + one_partition(TOPIC, 0)
+        head = pack("hhi", -1, -1, 5000) + about(TOPIC, b"")
         began, cpu_before = time.monotonic(), rig.broker_cpu()
         for offset, sent in enumerate(batches):
-            frame, sent_at = request(0, 3, head + pack("i", len(sent)) + sent), time.perf_counter()
+            frame, sent_at = request(0, 3, head + blob(sent)), time.perf_counter()
             reply = ask(frame)
             waits.append((time.perf_counter() - sent_at) * 1000)
             if reply[-22:-12] != pack("hq", 0, offset):
                 raise SystemExit(f"record {offset} was answered with {reply.hex()}")
         seconds, cpu = time.monotonic() - began, rig.broker_cpu() - cpu_before
         for offset, sent in enumerate(batches):
-            wanted = pack("iiiib", -1, 1000, 1, 1, 0) + one_partition(TOPIC, 0) + pack("qi", offset, 1)
+            wanted = pack("iiiib", -1, 1000, 1, 1, 0) + about(TOPIC, pack("qi", offset, 1))
             if sent[CHECKSUM_AT:] not in ask(request(1, 4, wanted)):
                 raise SystemExit(f"a promise was broken: record {offset} is not at its offset")
     waits.sort()

@@ -9,7 +9,9 @@ from contextlib import contextmanager
 
 import probe
 import systems
-from cluster import CLIENTS, ROUTER, Cluster, add_host, each, ip, on_host, run
+from cluster import CLIENTS, ROUTER, Cluster
+from shoal_rig.network import ip, on_host
+from shoal_rig.shell import each, run
 
 PROXY, FIRST_PROXY_PORT, HTTP_PORT = "10.99.255.2", 19000, 9094
 
@@ -85,7 +87,7 @@ class Segment(Plain):
         if name == "clients":
             ip(["link add switch type bridge", f"addr add {ROUTER}/15 dev switch", "link set switch up"])
         ip([f"netns add {name}", f"link add {name} type veth peer name eth0 netns {name}", f"link set {name} master switch up"])
-        ip(["link set lo up", f"addr add {address}/15 dev eth0", "link set eth0 up"], "-n", name)
+        ip(["link set lo up", f"addr add {address}/15 dev eth0", "link set eth0 up"], name)
 
     def hook(self):
         return []
@@ -96,7 +98,7 @@ class Proxied(Plain):
 
     def build(self):
         super().build()
-        add_host("proxy", PROXY)
+        self.router.add_host("proxy", PROXY)
         config, script = self.logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
         brokers = [f"{broker.node}={broker.host}" for broker in self.brokers]
         config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(self.certificate or "")}))

@@ -5,15 +5,16 @@ import os
 import resource
 import shutil
 import signal
-import socket
 import ssl
-import struct
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
 import systems
+from shoal_rig import client, codec
+from shoal_rig.broker import cpu_seconds, launch, memory_mb
+from shoal_rig.shell import pinned
 
 MACHINES = 3
 SHAPES = {
@@ -25,18 +26,8 @@ systems.KAFKAS["kafka"]["log.segment.delete.delay.ms"] = 500
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
-def pinned(cores, command):
-    return ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
-
-
 def request(key, version, body):
-    frame = struct.pack(">hhih", key, version, 0, 0) + body
-    return struct.pack(">i", len(frame)) + frame
-
-
-def cpu_seconds(process):
-    stat = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+    return codec.frame(key, version, body, "")
 
 
 def p99(seconds):
@@ -83,8 +74,7 @@ class Rig:
         for node, host in enumerate(self.hosts):
             folder = self.folder / str(node)
             command = systems.broker(self.system, node, f"rack{node % MACHINES}", host, self.hosts[:MACHINES], folder) + flags
-            with open(folder.with_suffix(".log"), "w") as log:
-                self.brokers.append(subprocess.Popen(pinned(self.cores[node], command), stdout=log, stderr=log))
+            self.brokers.append(launch(pinned(self.cores[node], command), folder.with_suffix(".log"), os.environ))
         try:
             systems.found(self.system, self.hosts[:MACHINES])
         except subprocess.CalledProcessError:
@@ -92,9 +82,9 @@ class Rig:
             raise
         for _ in range(600):
             try:
-                if all(self.metadata(host)[0] == len(self.hosts) for host in self.hosts):
+                if all(len(self.view(host).brokers) == len(self.hosts) for host in self.hosts):
                     return self
-            except (OSError, struct.error):
+            except codec.NO_ANSWER:
                 pass
             time.sleep(0.1)
         self.__exit__()
@@ -107,30 +97,11 @@ class Rig:
         shutil.rmtree(self.folder)
 
     def connect(self, host):
-        connection = socket.create_connection((host, systems.CLIENT_PORT), timeout=10)
-        if self.authority:
-            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            context.load_verify_locations(self.authority)
-            return context.wrap_socket(connection, server_hostname=host)
-        return connection
+        return client.connect(host, 10, tls=ssl.create_default_context(cafile=self.authority) if self.authority else None)
 
-    def metadata(self, host):
-        """The number of brokers, and each partition's leader and its epoch."""
-        with self.connect(host) as connection, connection.makefile("rb") as reply:
-            connection.sendall(request(3, 7, struct.pack(">i?", -1, False)))
-            take = lambda form: struct.unpack(f">{form}", reply.read(struct.calcsize(f">{form}")))
-            text = lambda: reply.read(max(take("h")[0], 0)).decode()
-            brokers, leaders = take("12xi")[0], {}
-            for _ in range(brokers):
-                take("i"), text(), take("i"), text()
-            text()
-            for _ in range(take("4xi")[0]):
-                _, topic = take("h"), text()
-                for _ in range(take("xi")[0]):
-                    partition, *leaders[topic, partition] = take("2xiii")
-                    for _ in range(3):
-                        take(f"{take('i')[0]}i")
-            return brokers, leaders
+    def view(self, host):
+        with self.connect(host) as connection:
+            return codec.view(client.call(connection, request(*codec.METADATA)).data)
 
     def client(self, *words):
         command = [self.shoal, *words, "--bootstrap", f"{self.hosts[0]}:{systems.CLIENT_PORT}"]
@@ -179,5 +150,4 @@ class Rig:
 
     def memory_mb(self):
         """Of the largest broker, page cache aside."""
-        status = (Path(f"/proc/{broker.pid}/status").read_text() for broker in self.brokers)
-        return max(int(text.split("RssAnon:")[1].split()[0]) for text in status) // 1024
+        return max(map(memory_mb, self.brokers))

@@ -2,10 +2,11 @@
 
 import struct
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from time import monotonic
 
 import probe
+from shoal_rig.codec import listing, pack
 
 EVERY_S = 1
 WINDOW_S = 5
@@ -14,18 +15,9 @@ TOLERANCE = 0.2
 
 def ends(host, partitions):
     """ListOffsets v1: the latest offset of those partitions that this broker still leads."""
-    topics = defaultdict(list)
-    for topic, index in partitions:
-        topics[topic].append(struct.pack(">iq", index, -1))
-    body = (struct.pack(f">h{len(topic)}si", len(topic), topic, len(asked)) + b"".join(asked) for topic, asked in topics.items())
-    reply, found = probe.ask(host, 2, 1, struct.pack(">ii", -1, len(topics)) + b"".join(body)), {}
-    for _ in range(reply.count()):
-        topic = reply.string()
-        for _ in range(reply.count()):
-            index, error, _timestamp, offset = reply.take("ihqq")
-            if not error:
-                found[topic, index] = offset
-    return found
+    reply = probe.ask(host, 2, 1, pack("i", -1) + listing(partitions, lambda _: pack("q", -1)))
+    answers = {partition: reply.take("hqq") for partition in reply.partitions()}
+    return {partition: offset for partition, (error, _, offset) in answers.items() if not error}
 
 
 def held_since(times, holds):
@@ -51,7 +43,7 @@ class Shares:
             time.sleep(max(now + EVERY_S - monotonic(), 0))
 
     def look(self, when):
-        _, partitions = probe.read_metadata(probe.metadata(self.brokers[0].host))
+        partitions = probe.view(self.brokers[0].host).partitions
         for name, now in partitions.items():
             before = self.partitions.get(name, now)
             arrivals = len(set(now.replicas) - set(before.replicas))

@@ -9,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import systems
-from cluster import Broker, Cluster, each, ip
+from cluster import Broker, Cluster
 from plan import RACKS, STILL_LOADING_PORT
+from shoal_rig.network import ip
+from shoal_rig.shell import each
 
 # Victims are chosen this long before a fault, so that asking who the controller is does not delay it.
 AIM_S = 3
@@ -49,7 +51,7 @@ class BrokerMachine(Cluster):
             exited = [broker.node for broker in self.brokers_here if broker.process.poll() is not None]
         finally:
             each(Broker.end, self.brokers_here)
-            each(lambda broker: shutil.rmtree(broker.disk, ignore_errors=True), self.brokers_here)
+            each(lambda broker: shutil.rmtree(broker.folder, ignore_errors=True), self.brokers_here)
         return {"faults": suffered, "exited": exited, "peak_mb": [broker.peak_mb for broker in self.brokers_here]}
 
     def harm(self, fault):

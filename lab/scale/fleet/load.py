@@ -36,7 +36,7 @@ class LoadMachine:
     def await_brokers(self):
         while self.plan.second() < 0:
             try:
-                if probe.read_metadata(probe.metadata(self.plan.seeds[0]))[0] == len(self.plan.places):
+                if len(probe.view(self.plan.seeds[0]).brokers) == len(self.plan.places):
                     return
             except NO_ANSWER:
                 pass

@@ -7,6 +7,7 @@ import tempfile
 import threading
 
 import probe
+from shoal_rig.codec import view
 from trial import NO_ANSWER
 
 EVERY_S = 1
@@ -57,7 +58,7 @@ class Watch:
         for second, controller, metadata in self.answers:
             moves = 0
             if metadata is not last:
-                last, partitions = metadata, probe.read_metadata(metadata)[1]
+                last, partitions = metadata, view(metadata).partitions
                 short = sum(len(partition.isr) < 3 for partition in partitions.values())
                 for name, partition in partitions.items():
                     before = newest.setdefault(name, partition)

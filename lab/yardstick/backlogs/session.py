@@ -14,7 +14,10 @@ from typing import Any, NamedTuple
 
 import probe
 import systems
-from cluster import Cluster, on_host, run
+from cluster import Cluster
+from shoal_rig.codec import view
+from shoal_rig.network import on_host
+from shoal_rig.shell import compile_library, run
 from zones import Zones
 
 Json = dict[str, Any]
@@ -93,7 +96,7 @@ class Session:
         (self.cluster.folder / "ledgers").mkdir()
         self.cluster.build()
         if self.row.slow_reads:
-            run("cc", "-shared", "-fPIC", "-o", self.cluster.folder / "slow.so", HERE / "slow_reads.c", "-ldl")
+            compile_library(self.cluster.folder / "slow.so", HERE / "slow_reads.c")
             os.environ["LD_PRELOAD"] = str(self.cluster.folder / "slow.so")
         self.cluster.found(self.brokers[:3])
         os.environ.pop("LD_PRELOAD", None)
@@ -120,11 +123,11 @@ class Session:
             self.cluster.set_round_trips(self.row.ms, self.row.far_ms)
 
     def live_brokers(self, asked: int = 1) -> int:
-        return probe.read_metadata(probe.ask(self.brokers[asked].host, 3, 7, bytes(5)).data)[0]
+        return len(view(probe.ask(self.brokers[asked].host, 3, 7, bytes(5)).data).brokers)
 
     def partitions(self, prefix: str = "") -> dict[tuple[str, int], Any]:
-        found = probe.read_metadata(probe.metadata(self.brokers[1].host))[1]
-        return {(topic.decode(), n): it for (topic, n), it in found.items() if topic.decode().startswith(prefix)}
+        found = probe.view(self.brokers[1].host).partitions
+        return {(topic, n): it for (topic, n), it in found.items() if topic.startswith(prefix)}
 
     def in_sync(self) -> bool:
         found = [it for (topic, _), it in self.partitions().items() if topic in self.widths]
