@@ -1,0 +1,169 @@
+//! Tiered partitions: what their leaders have uploaded or let expire, and which topics may be tiered.
+//!
+//! Only the present leader is believed, since a former one's records may have been lost. No write waits for any of this, so
+//! requests are gathered, and the more partitions a cluster has, the fewer entries it spends on them.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{Moment, PartitionId, Sender, Version, mark};
+use shoal_metadata::{
+    BadObject, Floor, Image, Record, Refusal, RefusalKind, StoreTrouble, TierChange, TierProposal, TierRequest,
+    Topic, TopicConfig, words,
+};
+
+use crate::RECORDS_WORTH_A_COMMIT;
+use crate::draft::Draft;
+
+const REST_PER_PARTITION: Duration = Duration::from_micros(25);
+const SHORTEST_REST: Duration = Duration::from_millis(50);
+const LONGEST_REST: Duration = Duration::from_secs(1);
+/// Beyond it requests are dropped, and their senders repeat them.
+const MOST_OTHERS: usize = 10_000;
+
+#[derive(Default)]
+pub struct TierRequests {
+    /// A proposal that is repeated is kept once, so the partitions bound this.
+    proposals: BTreeMap<PartitionId, (Sender, TierProposal)>,
+    others: Vec<(Sender, TierRequest)>,
+    rest_until: Moment,
+}
+
+impl TierRequests {
+    pub fn add(&mut self, from: Sender, request: TierRequest) {
+        let TierRequest::Move(proposals) = request else {
+            return self.others.extend((self.others.len() < MOST_OTHERS).then_some((from, request)));
+        };
+        for proposal in proposals {
+            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept)| kept.epoch <= proposal.epoch) {
+                self.proposals.insert(proposal.partition, (from, proposal));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        (!self.proposals.is_empty() || !self.others.is_empty()).then_some(self.rest_until)
+    }
+
+    pub fn record(&mut self, draft: &mut Draft) {
+        if self.deadline().is_none_or(|due| draft.now() < due) {
+            return;
+        }
+        let may_ask = |image: &Image, from: Sender| {
+            image.version >= Version::SECOND && image.is_current(from.id, from.incarnation)
+        };
+        for (from, request) in mem::take(&mut self.others) {
+            if may_ask(draft.image(), from) {
+                hear(draft, from, request);
+            }
+        }
+        let taken = self.proposals.extract_if(.., |_, _| true).take(RECORDS_WORTH_A_COMMIT.get());
+        for (_, (from, proposal)) in taken {
+            if may_ask(draft.image(), from) {
+                hear_proposal(draft, from, proposal);
+            }
+        }
+        let rest = (REST_PER_PARTITION * draft.image().partition_count() as u32).clamp(SHORTEST_REST, LONGEST_REST);
+        self.rest_until = draft.now() + if self.proposals.is_empty() { rest } else { SHORTEST_REST };
+    }
+}
+
+fn push(draft: &mut Draft, change: TierChange) {
+    draft.push(Record::Tiering(Box::new(change)));
+}
+
+fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
+    let tiers = &draft.image().tiers;
+    match request {
+        TierRequest::MarkStore(store) if tiers.store.is_none() => {
+            push(draft, TierChange::StoreMarked(store));
+            draft.note(format!("broker {} has marked its object store as the cluster's", from.id));
+        }
+        TierRequest::ReportTrouble(trouble) if tiers.troubles.get(&from.id) != trouble.as_ref() => {
+            push(draft, TierChange::TroubleReported(from.id, trouble));
+        }
+        TierRequest::ReportEmptied(uuid) if tiers.deleted_topics.contains(&uuid) => {
+            push(draft, TierChange::Emptying(uuid, false));
+        }
+        _ => {}
+    }
+}
+
+fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
+    let (image, TierProposal { partition: id, epoch, tier, mut bad_objects }) = (draft.image(), proposal);
+    let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
+    mark!("controller: a deposed leader's upload is ignored", if !leads);
+    if !leads || !image.is_tiered(id.topic) || tier.start > tier.end {
+        return;
+    }
+    let before = image.tiers.get(id);
+    let after = before.unwrap_or_default().merged(tier);
+    bad_objects.retain(|bad| after.start < bad.offsets.end);
+    bad_objects.truncate(BadObject::MOST);
+    let known = image.tiers.bad_objects_of(id).to_vec();
+    if before != Some(after) {
+        push(draft, TierChange::Moved(id, after));
+    }
+    if known != bad_objects {
+        if let Some(new) = bad_objects.iter().find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end)) {
+            let name = words::partitions(draft.image(), &[id]);
+            draft.note_trouble(format!("in the object store, {new} in {name}"));
+        }
+        push(draft, TierChange::BadObjectsFound(id, bad_objects));
+    }
+}
+
+/// DeleteRecords. In a tiered partition a floor would be taken for local trimming, so the start itself moves. The leader
+/// names its own epoch, which shows that the offset is of today's history.
+pub fn delete_records(draft: &mut Draft, id: PartitionId, floor: Floor) -> Result<(), Refusal> {
+    if draft.image().partition(id).is_none_or(|it| it.epoch != floor.epoch) {
+        return Err(Refusal::new(RefusalKind::NoController, "The partition has changed; try again."));
+    }
+    let before = draft.image().tiers.get(id).unwrap_or_default();
+    if before.start < floor.offset {
+        push(draft, TierChange::Moved(id, before.starting_at(floor.offset)));
+    }
+    Ok(())
+}
+
+/// To be called before the topic is deleted.
+pub fn delete_topic(draft: &mut Draft, topic: &Topic) {
+    if topic.config.tiering.is_enabled || draft.image().tiers.of_topic(topic.id).next().is_some() {
+        push(draft, TierChange::Emptying(topic.uuid, true));
+    }
+}
+
+/// For a topic that is to have this config, with the cluster's defaults in it.
+pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(), Refusal> {
+    let (topic, is_wanted) = (image.topic_named(name), config.tiering.is_enabled);
+    let is_unfit = |(id, trouble): &(_, &_)| image.is_live(*id) && !matches!(trouble, StoreTrouble::Away(_));
+    let unfit = image.tiers.troubles.iter().map(|(&id, trouble)| (id, trouble)).filter(is_unfit);
+    let unfit = Vec::from_iter(unfit.map(|(id, _)| id));
+    let has_objects = || topic.is_some_and(|it| image.tiers.of_topic(it.id).any(|(_, tier)| !tier.is_empty()));
+    let objection = if let Some(conflict) = config.tiering_conflict() {
+        conflict.to_owned()
+    } else if is_wanted == topic.is_some_and(|it| it.config.tiering.is_enabled) || !is_wanted && !has_objects() {
+        return Ok(());
+    } else if !is_wanted {
+        format!(
+            "{name} has records in the object store, so remote.storage.enable stays true until they are deleted; \
+             remote.log.copy.disable=true stops further uploads."
+        )
+    } else if image.version < Version::SECOND {
+        format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::SECOND)
+    } else if name.starts_with("__") {
+        "An internal topic stays local; leave remote.storage.enable out.".to_owned()
+    } else if image.tiers.store.is_none() {
+        "remote.storage.enable needs an object store, and no broker has reached one; start every broker with --object-store."
+            .to_owned()
+    } else if !unfit.is_empty() {
+        format!(
+            "remote.storage.enable needs every broker to have the cluster's object store; see what `shoal status` says of {}.",
+            words::brokers(&unfit)
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::new(RefusalKind::InvalidConfig, objection))
+}

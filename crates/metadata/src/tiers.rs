@@ -1,0 +1,177 @@
+//! What the cluster has agreed on about its object store: a few numbers for each tiered partition, however many objects it has.
+
+use std::fmt;
+use std::ops::Range;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use uuid::Uuid;
+
+/// The part of one partition that is in the object store. Its offsets only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tier {
+    /// The log start offset. Objects that end by here are to be deleted, and no others.
+    pub start: Offset,
+    /// Local copies may go up to here.
+    pub end: Offset,
+    /// The epoch and the run that wrote the record before `end`, if that is known.
+    pub last: Option<(LeaderEpoch, Option<Incarnation>)>,
+    /// Of all that was ever uploaded: its size, and its greatest timestamp.
+    pub bytes: u64,
+    pub max_timestamp: i64,
+    /// The running time that the partition's leaders have seen pass, by which its objects age.
+    pub clock_ms: i64,
+    /// A replica may have deleted records before this offset while the topic was not yet tiered.
+    pub local_before: Offset,
+}
+
+impl Tier {
+    pub fn offsets(&self) -> Range<Offset> {
+        self.start..self.end
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start == self.end
+    }
+
+    /// What two tiers of one history say together, in whichever order they were made.
+    pub fn merged(self, other: Self) -> Self {
+        Self {
+            start: self.start.max(other.start),
+            end: self.end.max(other.end),
+            last: if other.end > self.end { other.last } else { self.last },
+            bytes: self.bytes.max(other.bytes),
+            max_timestamp: self.max_timestamp.max(other.max_timestamp),
+            clock_ms: self.clock_ms.max(other.clock_ms),
+            local_before: self.local_before.max(other.local_before),
+        }
+    }
+
+    pub fn starting_at(self, start: Offset) -> Self {
+        self.merged(Self { start, end: start, ..Self::default() })
+    }
+}
+
+/// Offsets that only the store should have, and that it cannot give.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BadObject {
+    pub offsets: Range<Offset>,
+    pub is_missing: bool,
+}
+
+impl BadObject {
+    /// Of one partition. Others are found again once these have gone.
+    pub const MOST: usize = 8;
+}
+
+impl fmt::Display for BadObject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = if self.is_missing { "missing" } else { "corrupt" };
+        write!(f, "offsets {} to {} are {what}", self.offsets.start, self.offsets.end - 1)
+    }
+}
+
+/// Why one broker cannot use the store. It says nothing about that broker's health.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreTrouble {
+    NotConfigured,
+    /// Its store answers, but lacks the cluster's marker.
+    OtherStore,
+    Away(String),
+}
+
+/// Tells the cluster's store from any other, by an object whose name has this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreId(pub u64);
+
+impl StoreId {
+    pub fn marker(self, cluster: shoal_base::ClusterId) -> String {
+        format!("{}/store-{:016x}", cluster.0, self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TierChange {
+    StoreMarked(StoreId),
+    TroubleReported(BrokerId, Option<StoreTrouble>),
+    Moved(PartitionId, Tier),
+    BadObjectsFound(PartitionId, Vec<BadObject>),
+    /// Whether the objects of this deleted topic have yet to be deleted.
+    Emptying(Uuid, bool),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TierRequest {
+    /// The sender has put this marker in its store.
+    MarkStore(StoreId),
+    ReportTrouble(Option<StoreTrouble>),
+    /// The sender leads these in these epochs.
+    Move(Vec<TierProposal>),
+    ReportEmptied(Uuid),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierProposal {
+    pub partition: PartitionId,
+    pub epoch: LeaderEpoch,
+    pub tier: Tier,
+    pub bad_objects: Vec<BadObject>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tiers {
+    /// `None` until some broker has been given a store, and has written to it.
+    pub store: Option<StoreId>,
+    partitions: OrdMap<PartitionId, Tier>,
+    pub bad_objects: OrdMap<PartitionId, Vec<BadObject>>,
+    /// Of each broker's present run.
+    pub troubles: OrdMap<BrokerId, StoreTrouble>,
+    pub deleted_topics: OrdSet<Uuid>,
+}
+
+impl Tiers {
+    /// A tiered partition without one has the default.
+    pub fn get(&self, id: PartitionId) -> Option<Tier> {
+        self.partitions.get(&id).copied()
+    }
+
+    pub fn of_topic(&self, topic: TopicId) -> impl Iterator<Item = (PartitionId, Tier)> {
+        let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
+        self.partitions.range(all).map(|(&id, &tier)| (id, tier))
+    }
+
+    pub fn bad_objects_of(&self, id: PartitionId) -> &[BadObject] {
+        self.bad_objects.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn apply(&mut self, change: TierChange) {
+        match change {
+            TierChange::StoreMarked(store) => self.store = Some(store),
+            TierChange::TroubleReported(id, Some(trouble)) => _ = self.troubles.insert(id, trouble),
+            TierChange::TroubleReported(id, None) => _ = self.troubles.remove(&id),
+            TierChange::Moved(id, tier) => _ = self.partitions.insert(id, tier),
+            TierChange::BadObjectsFound(id, bad) if bad.is_empty() => _ = self.bad_objects.remove(&id),
+            TierChange::BadObjectsFound(id, bad) => _ = self.bad_objects.insert(id, bad),
+            TierChange::Emptying(uuid, true) => _ = self.deleted_topics.insert(uuid),
+            TierChange::Emptying(uuid, false) => _ = self.deleted_topics.remove(&uuid),
+        }
+    }
+
+    pub(crate) fn forget_topic(&mut self, topic: TopicId) {
+        for (id, _) in self.clone().of_topic(topic) {
+            self.partitions.remove(&id);
+            self.bad_objects.remove(&id);
+        }
+    }
+
+    /// Those that build this from nothing.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = TierChange> {
+        let troubles = self.troubles.iter().map(|(&id, it)| TierChange::TroubleReported(id, Some(it.clone())));
+        (self.store.map(TierChange::StoreMarked).into_iter())
+            .chain(troubles)
+            .chain(self.partitions.iter().map(|(&id, &tier)| TierChange::Moved(id, tier)))
+            .chain(self.bad_objects.iter().map(|(&id, bad)| TierChange::BadObjectsFound(id, bad.clone())))
+            .chain(self.deleted_topics.iter().map(|&uuid| TierChange::Emptying(uuid, true)))
+    }
+}

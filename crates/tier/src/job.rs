@@ -1,0 +1,223 @@
+//! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_base::{Batches, Offset, mark};
+use shoal_storage::Aborted;
+
+use crate::listing::{Listed, Listing, PAGE};
+use crate::name::{Name, key_after};
+use crate::object::{Block, Index, seal};
+use crate::{leading, reads, upkeep};
+
+/// No more are ever under way at once.
+pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
+const DELETED_AT_ONCE: usize = 1000;
+const MARKER_TEXT: &str = "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
+
+/// Every call blocks. One that fails may have taken effect, or may yet. Only an object that is not there is `NotFound`.
+pub trait ObjectStore {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()>;
+    /// All of it, or a range.
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    /// The first keys in the folder that sort behind `after`, in order, each with its size.
+    fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>>;
+    fn delete(&self, keys: &[String]) -> io::Result<()>;
+}
+
+pub struct Job {
+    pub(crate) number: u64,
+    pub(crate) marker: Arc<str>,
+    pub(crate) folder: Arc<str>,
+    pub(crate) work: Work,
+}
+
+pub(crate) enum Work {
+    PutMarker,
+    FindMarker,
+    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>),
+    /// With a time, it may skip objects that have nothing as late, among those before `before`.
+    List { after: Offset, before: Offset, time: Option<i64> },
+    Index(Box<Name>),
+    /// Neighbours, without the batches that end after the offset.
+    Blocks(Box<Name>, Vec<Block>, Offset),
+    /// Deletes the objects that end by this offset, and lists the next.
+    Sweep(Offset),
+    /// Deletes some of the folder's keys.
+    Empty,
+}
+
+pub struct Done {
+    pub(crate) number: u64,
+    pub(crate) outcome: Result<Outcome, Failure>,
+}
+
+pub(crate) enum Outcome {
+    Finished,
+    /// The same job is to be handed out again.
+    Unfinished,
+    Listing(Listing),
+    Index(Index),
+    /// `None` for each that is corrupt.
+    Blocks(Vec<Option<Vec<Batches>>>),
+    Bad { is_missing: bool },
+}
+
+pub(crate) enum Failure {
+    Away(io::Error),
+    OtherStore,
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Away(error)
+    }
+}
+
+struct Place<'a> {
+    store: &'a dyn ObjectStore,
+    marker: &'a str,
+    folder: &'a str,
+}
+
+impl Job {
+    /// Blocks.
+    pub fn run(self, store: &dyn ObjectStore) -> Done {
+        let place = Place { store, marker: &self.marker, folder: &self.folder };
+        Done { number: self.number, outcome: place.run(self.work) }
+    }
+}
+
+impl Place<'_> {
+    fn run(&self, work: Work) -> Result<Outcome, Failure> {
+        match work {
+            Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
+            Work::FindMarker => self.find_marker()?,
+            Work::Upload(name, pieces, aborted) => self.upload(*name, pieces, aborted)?,
+            Work::List { after, before, time } => return self.search(after, before, time).map(Outcome::Listing),
+            Work::Index(name) => {
+                let range = name.bytes..name.bytes.saturating_add(name.index_bytes.into());
+                let Some(bytes) = self.read(&name, range)? else { return Ok(Outcome::Bad { is_missing: true }) };
+                return Ok(Index::read(&name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index));
+            }
+            Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
+            Work::Sweep(start) => return self.sweep(start),
+            Work::Empty => {
+                let found = self.store.list(self.folder, "", DELETED_AT_ONCE)?;
+                if !found.is_empty() {
+                    self.store.delete(&Vec::from_iter(found.into_iter().map(|(key, _)| key)))?;
+                    return Ok(Outcome::Unfinished);
+                }
+                self.find_marker()?;
+            }
+        }
+        Ok(Outcome::Finished)
+    }
+
+    /// A wrong bucket, or a folder that is not mounted, takes uploads and lacks objects as readily as the right one.
+    fn find_marker(&self) -> Result<(), Failure> {
+        match self.store.get(self.marker, None) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::OtherStore),
+            found => Ok(found.map(drop)?),
+        }
+    }
+
+    /// It checks the object the way that a reader will come to it.
+    fn upload(&self, mut name: Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Result<(), Failure> {
+        self.find_marker()?;
+        let object = seal(&mut name, pieces, aborted);
+        let key = name.key(self.folder);
+        self.store.put(&key, object.clone())?;
+        let listed = self.store.list(self.folder, &key[..key.len() - 1], 1)?;
+        if listed != [(key.clone(), object.len() as u64)] || self.store.get(&key, None)? != object {
+            mark!("tier: an upload fails its check");
+            return Err(io::Error::other("an object was not read back as it was written").into());
+        }
+        Ok(())
+    }
+
+    /// `None` if the object is missing.
+    fn read(&self, name: &Name, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
+        match self.store.get(&name.key(self.folder), Some(range)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.find_marker().map(|()| None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    fn read_blocks(&self, name: &Name, blocks: &[Block], until: Offset) -> Result<Outcome, Failure> {
+        let (from, total) = (blocks[0].position, blocks.iter().map(|it| u64::from(it.bytes)).sum::<u64>());
+        let Some(mut bytes) = self.read(name, from..from + total)? else {
+            return Ok(Outcome::Bad { is_missing: true });
+        };
+        let read = |block: &Block| block.read(bytes.split_to(bytes.len().min(block.bytes as usize)), until);
+        Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
+    }
+
+    fn list(&self, after: Offset, most: usize) -> io::Result<Listing> {
+        let (mut objects, mut last_key) = (Vec::new(), key_after(self.folder, after));
+        loop {
+            let mut found = self.store.list(self.folder, &last_key, most)?;
+            objects.extend(found.iter().filter_map(|(key, bytes)| {
+                let name = Name::parse(self.folder, key)?;
+                Some(Listed { name, has_its_size: name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes) })
+            }));
+            let is_whole = found.len() < most;
+            if is_whole || objects.len() >= most {
+                return Ok(Listing { after, objects, is_whole });
+            }
+            last_key = found.pop().expect("the page is full").0;
+        }
+    }
+
+    /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.
+    fn search(&self, after: Offset, before: Offset, time: Option<i64>) -> Result<Listing, Failure> {
+        let mut page = self.list(after, PAGE.get())?;
+        let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
+        if let Some(last) = page.objects.last().filter(|_| !page.is_whole).filter(is_early) {
+            mark!("tier: a search by time bisects the names");
+            let (mut low, mut high, step) = (last.name.base, before, ((page.reach() - after) / 2).max(1));
+            while high - low > step {
+                let middle = low + (high - low) / 2;
+                match self.list(middle, 1)?.objects.first().filter(is_early) {
+                    Some(found) if (low + 1..high).contains(&found.name.base) => low = found.name.base,
+                    _ => high = middle,
+                }
+            }
+            page = self.list(low, PAGE.get())?;
+        }
+        if page.having(page.after).next().is_none() {
+            self.find_marker()?;
+        }
+        Ok(page)
+    }
+
+    fn sweep(&self, start: Offset) -> Result<Outcome, Failure> {
+        let mut page = self.list(0, PAGE.get())?;
+        let was_empty = page.objects.is_empty();
+        let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
+        let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
+        if !dead.is_empty() {
+            mark!("tier: objects are deleted");
+            self.store.delete(&dead)?;
+        } else if was_empty {
+            self.find_marker()?;
+        }
+        let has_enough = page.is_whole || page.objects.len() >= PAGE.get() / 2;
+        Ok(if has_enough { Outcome::Listing(Listing { after: start, ..page }) } else { Outcome::Unfinished })
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({})", self.number)
+    }
+}
+
+impl std::fmt::Debug for Done {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Done({})", self.number)
+    }
+}

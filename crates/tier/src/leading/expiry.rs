@@ -1,0 +1,132 @@
+//! The topic's own retention, across the seam. Objects go whole, and local records as they would in any topic.
+//!
+//! A leader remembers only the oldest object. Once that has expired and the start has passed it, the listing that finds what
+//! to delete also shows the next. As everywhere, nothing goes by a setting that is no longer in force.
+
+use std::time::Duration;
+
+use shoal_base::{ClusterTime, Offset, Retention, mark};
+use shoal_metadata::Tier;
+use shoal_storage::{Log, Vintage};
+
+use super::Led;
+use super::uploads::tier_up_to;
+use crate::listing::{Holder, Listing};
+
+/// What a change of leader may add to the life of an idle partition's objects: this part of it, within these bounds.
+const UNRECORDED_SHARE: u32 = 32;
+const UNRECORDED: (Duration, Duration) = (Duration::from_secs(2), Duration::from_hours(6));
+
+#[derive(Default)]
+pub struct Expiry {
+    /// The offsets on record when the last sweep began. No object before them is left.
+    swept: (Offset, Offset),
+    oldest: Option<Holder>,
+    /// A new start, and the uptime at which it was found.
+    found: Option<(Offset, i64)>,
+}
+
+impl Expiry {
+    pub fn call_off(&mut self) {
+        self.found = None;
+    }
+
+    pub fn is_found(&self) -> bool {
+        self.found.is_some()
+    }
+
+    fn find(&mut self, start: Offset, time: ClusterTime) {
+        self.found.get_or_insert((start, time.uptime_ms));
+    }
+}
+
+impl Led {
+    fn limits(&self) -> Option<Retention> {
+        self.retention.filter(|it| it.delete && (it.max_age.is_some() || it.max_bytes.is_some()))
+    }
+
+    pub(super) fn needs_sweep(&self) -> bool {
+        let (start, end) = self.expiry.swept;
+        let lacks_oldest = self.expiry.oldest.is_none() && end.max(self.recorded.start) < self.recorded.end;
+        start < self.recorded.start || lacks_oldest && self.limits().is_some()
+    }
+
+    /// By the tier's clock.
+    pub(super) fn time_of(&self, arrived: ClusterTime, local: ClusterTime) -> ClusterTime {
+        ClusterTime { uptime_ms: self.time(local).uptime_ms - local.since(arrived).as_millis() as i64, ..arrived }
+    }
+
+    /// `None` if only a change of the limits or more records can make it expire.
+    fn time_left(&self, log: &Log, time: ClusterTime, holder: &Holder) -> Option<Duration> {
+        let (retention, name) = (self.limits()?, &holder.object.name);
+        let later_bytes = || {
+            self.wanted.bytes.saturating_sub(tier_up_to(name).bytes) + log.least_committed_bytes_after(self.wanted.end)
+        };
+        match retention.max_bytes {
+            Some(most) if later_bytes() >= most => Some(Duration::ZERO),
+            _ => retention.max_age.map(|age| name.vintage.time_until(age, &retention, self.time(time))),
+        }
+    }
+
+    pub(super) fn handle_sweep(&mut self, log: &Log, time: ClusterTime, recorded: Tier, listing: &Listing) {
+        (self.expiry.swept, self.expiry.oldest) = ((recorded.start, recorded.end), None);
+        let (mut offset, mut expired) = (self.wanted.start, self.wanted.start);
+        while offset < recorded.end.min(listing.reach()) {
+            // A missing object goes with the next one that expires.
+            let Some(holder) = listing.holder_of(log, offset) else {
+                offset = listing.next_boundary(offset);
+                continue;
+            };
+            let holder = Holder { until: holder.until.min(self.wanted.end), ..holder };
+            self.expiry.oldest.get_or_insert(holder);
+            if self.time_left(log, time, &holder) != Some(Duration::ZERO) {
+                break;
+            }
+            (offset, expired) = (holder.until, holder.until);
+        }
+        if self.wanted.start < expired {
+            self.expiry.find(expired, time);
+        }
+    }
+
+    /// Returns how long it is until age takes more.
+    pub(super) fn review_expiry(&mut self, log: &Log, time: ClusterTime) -> Option<Duration> {
+        let mut retention = self.limits()?;
+        let oldest = self.expiry.oldest.filter(|it| self.wanted.start < it.until);
+        let oldest_left = oldest.and_then(|it| self.time_left(log, time, &it));
+        let mut start = oldest.filter(|_| oldest_left == Some(Duration::ZERO)).map_or(0, |it| it.until);
+        // The local records need no store to expire, but those that only the store has must be old enough too.
+        let mut remote_left = None;
+        if let Some(age) = retention.max_age.filter(|_| self.wanted.start < log.start() && log.start() < log.end()) {
+            let (timestamp, arrived) = (self.wanted.max_timestamp, log.arrival_at(log.start()));
+            let left = Vintage { timestamp, has_undated: true, arrived }.time_until(age, &retention, time);
+            remote_left = Some(left).filter(|it| !it.is_zero());
+            retention.max_age.take_if(|_| remote_left.is_some());
+        }
+        let (local, local_left) = log.expired_before(&retention, time);
+        if log.start() < local.min(log.committed()) {
+            start = start.max(local.min(log.committed()));
+        }
+        if self.wanted.start < start {
+            self.expiry.find(start, time);
+        }
+        let uncommitted = (log.committed() < local).then_some(Duration::ZERO);
+        [oldest_left, remote_left, local_left, uncommitted].into_iter().flatten().min()
+    }
+
+    /// Returns whether the start has moved.
+    pub(super) fn carry_out_expiry(&mut self, log: &Log, confirmed: ClusterTime) -> bool {
+        let Some((start, _)) = self.expiry.found.take_if(|(_, at)| *at < confirmed.uptime_ms) else { return false };
+        mark!("tier: records expire before they are uploaded", if self.wanted.end < start);
+        let last = log.reign_at(start - 1).map(|it| (it.epoch, it.writer));
+        self.wanted = self.wanted.merged(Tier { start, end: start, last, ..Tier::default() });
+        true
+    }
+
+    /// Objects age only by the running time that is on record, or that the present leader has seen.
+    pub(super) fn time_until_clock_is_due(&self, time: ClusterTime) -> Option<Duration> {
+        let life = self.limits().and_then(|it| it.max_age).unwrap_or(Duration::MAX);
+        let unrecorded = Duration::from_millis((self.time(time).uptime_ms - self.wanted.clock_ms).max(0) as u64);
+        (!self.wanted.is_empty()).then(|| (life / UNRECORDED_SHARE).clamp(UNRECORDED.0, UNRECORDED.1).saturating_sub(unrecorded))
+    }
+}

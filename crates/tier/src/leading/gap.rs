@@ -1,0 +1,73 @@
+//! A leader's log and its tier should meet. These are the two ways in which they may not.
+//!
+//! **The log starts too late** if the topic had deleted records before it was tiered, or if metadata that was rolled back has
+//! forgotten uploads. Only the store can say which.
+//!
+//! **The log ends too early,** or has other records, if an election has done without acknowledged ones. Those in the store
+//! are not lost, so the log goes on behind them.
+
+use shoal_base::{Offset, PartitionId, mark};
+use shoal_metadata::{BadObject, Tier};
+use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
+
+use super::Led;
+use super::uploads::tier_up_to;
+use crate::listing::Listing;
+use crate::reads::Finding;
+
+impl Led {
+    /// The log had this start when the listing was asked for.
+    pub(super) fn close_gap(&mut self, log: &Log, local_start: Offset, listing: &Listing) {
+        while self.wanted.end < local_start.min(listing.reach()) {
+            let Tier { end: offset, local_before, .. } = self.wanted;
+            let next = listing.next_boundary(offset).min(local_start).min(listing.reach());
+            let is_deleted = self.wanted.is_empty() || offset < local_before;
+            if let Some(holder) = listing.holder_of(log, offset) {
+                mark!("tier: an object that the metadata has forgotten is found again");
+                // It may not have been checked, so no more local copies may go for it.
+                self.extend(log, Tier { end: holder.until.min(local_start), ..tier_up_to(&holder.object.name) });
+            } else if is_deleted && listing.having(offset).next().is_none() {
+                mark!("tier: a tier begins behind what was deleted earlier");
+                self.wanted = self.wanted.starting_at(if self.wanted.is_empty() { next } else { next.min(local_before) });
+            } else {
+                self.extend(log, Tier { end: next, ..Tier::default() });
+                self.note(Finding::Bad(BadObject { offsets: offset..next, is_missing: true }));
+            }
+        }
+    }
+}
+
+/// A log that lacks the last record of its tier.
+pub struct Shortfall {
+    end: Offset,
+    last: Option<Reign>,
+    /// Whether its own records may exist nowhere else.
+    doubt: Option<Certainty>,
+}
+
+impl Shortfall {
+    pub fn of(log: &Log, tier: Tier) -> Option<Self> {
+        let last = tier.last.map(|(epoch, writer)| Reign { epoch, writer });
+        let is_of_last = |offset| last.zip(log.reign_at(offset)).map(|(last, ours)| last.may_be(ours));
+        let doubt = if log.end() < tier.end {
+            (is_of_last(log.end() - 1) != Some(true)).then_some(Certainty::Unconfirmed)
+        } else if log.start() <= tier.end && is_of_last(tier.end - 1) == Some(false) {
+            Some(Certainty::Uncertain)
+        } else {
+            return None;
+        };
+        Some(Self { end: tier.end, last, doubt })
+    }
+
+    /// Makes the log an empty one at the tier's end. Returns `false` while its records are being set aside.
+    pub fn make_up(self, store: &mut Store, id: PartitionId) -> bool {
+        if self.doubt.is_some_and(|doubt| !store.set_aside(id, 0, doubt)) {
+            return false;
+        }
+        mark!("tier: a leader goes on behind the uploaded records that its log lacks");
+        tracing::warn!("the log of {id} lacks records that are in the object store, and goes on at offset {}", self.end);
+        store.restart_at(id, self.end, PastProducers::default());
+        self.last.into_iter().for_each(|last| store.expect(id, History::ending_with(last, self.end)));
+        true
+    }
+}

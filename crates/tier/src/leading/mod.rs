@@ -1,0 +1,270 @@
+//! What a leader does for its tiered partitions: it uploads, lets objects expire, and asks the controller to record both.
+
+mod expiry;
+mod gap;
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
+use shoal_metadata::{BadObject, Image, Tier, TierProposal, Topic};
+use shoal_storage::{Log, Store};
+
+use self::expiry::Expiry;
+pub use self::gap::Shortfall;
+use self::uploads::{Progress, Uploads};
+use crate::job::{Outcome, Work};
+use crate::lanes::{Lane, Lanes};
+use crate::name::topic_folder;
+use crate::reads::Finding;
+
+const MOST_SWEEPS: usize = 4;
+pub const MOST_JOBS: usize = uploads::MOST + MOST_SWEEPS;
+/// Between two looks at every partition, while anything is written, and at most.
+const REVIEW: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+pub struct Led {
+    pub epoch: LeaderEpoch,
+    /// Tells its jobs from those of an earlier time of leading.
+    tenure: u64,
+    pub folder: Arc<str>,
+    recorded: Tier,
+    /// What has been checked or decided. It is never behind `recorded`.
+    pub wanted: Tier,
+    pub bad_objects: Vec<BadObject>,
+    clock: Clock,
+    /// `None` once the topic is no longer tiered. Its dead objects are then still deleted.
+    retention: Option<Retention>,
+    uploads: Progress,
+    expiry: Expiry,
+    is_listing: bool,
+}
+
+/// A reading of a tier's clock, and this broker's uptime when it first knew of that.
+#[derive(Clone, Copy, Default)]
+pub struct Clock {
+    pub reading_ms: i64,
+    pub uptime_ms: i64,
+}
+
+#[derive(Default)]
+pub struct Leading {
+    pub led: BTreeMap<PartitionId, Led>,
+    tenures: u64,
+    uploads: Uploads,
+    /// Those that need a page of names.
+    to_list: BTreeSet<PartitionId>,
+    last_listed: Option<PartitionId>,
+    listings: BTreeMap<u64, (PartitionId, u64, Purpose)>,
+    /// Those whose metadata may not show what is wanted.
+    pub unrecorded: BTreeSet<PartitionId>,
+    pub has_news: bool,
+    /// Those that have found something expired, and wait to hear that their settings were in force.
+    pub unconfirmed: BTreeSet<PartitionId>,
+    review_at: Option<Moment>,
+    pub bytes_not_uploaded: u64,
+}
+
+enum Purpose {
+    /// With the tier as it was on record.
+    Sweep(Tier),
+    /// With the local start.
+    Gap(Offset),
+}
+
+impl Led {
+    /// The time by which its objects age.
+    fn time(&self, local: ClusterTime) -> ClusterTime {
+        ClusterTime { uptime_ms: self.clock.reading_ms + (local.uptime_ms - self.clock.uptime_ms), ..local }
+    }
+
+    /// Whether the log starts beyond what is known to be in the store.
+    pub fn has_gap(&self, log: &Log) -> bool {
+        self.retention.is_some() && self.wanted.end < log.start()
+    }
+
+    fn extend(&mut self, log: &Log, tier: Tier) {
+        let local_before = if self.wanted.is_empty() { log.end() } else { 0 };
+        self.wanted = self.wanted.merged(Tier { local_before, ..tier });
+    }
+
+    pub fn note(&mut self, finding: Finding) {
+        match finding {
+            Finding::Bad(bad) => {
+                let offsets = bad.offsets.start.max(self.wanted.start)..bad.offsets.end.min(self.wanted.end);
+                let is_known = |it: &BadObject| it.offsets.start < offsets.end && offsets.start < it.offsets.end;
+                if !offsets.is_empty() && self.bad_objects.len() < BadObject::MOST && !self.bad_objects.iter().any(is_known) {
+                    tracing::error!("in the folder {} of the object store, {bad}", self.folder);
+                    self.bad_objects.push(BadObject { offsets, ..bad });
+                }
+            }
+            Finding::Sound(offsets, object_end) => {
+                let first = |it: &BadObject| it.offsets.start.max(self.wanted.start);
+                for bad in self.bad_objects.iter_mut().filter(|it| offsets.contains(&first(it))) {
+                    bad.offsets.start = object_end;
+                }
+                self.bad_objects.retain(|it| !it.offsets.is_empty());
+            }
+        }
+    }
+}
+
+impl Leading {
+    /// For a partition that this broker leads, whenever its metadata may have changed.
+    pub fn handle_metadata(&mut self, now: Moment, image: &Image, topic: &Topic, id: PartitionId, clock: Clock) {
+        let (recorded, config) = (image.tiers.get(id).unwrap_or_default(), &topic.config);
+        let retention = Retention { grace: image.settings().retention_grace, ..config.retention };
+        let led = self.led.entry(id).or_insert_with(|| {
+            self.tenures += 1;
+            Led {
+                epoch: topic.partitions[id.index as usize].epoch,
+                tenure: self.tenures,
+                folder: format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index).into(),
+                recorded,
+                wanted: recorded,
+                bad_objects: image.tiers.bad_objects_of(id).to_vec(),
+                clock,
+                retention: None,
+                uploads: Progress::default(),
+                expiry: Expiry::default(),
+                is_listing: false,
+            }
+        });
+        let retention = config.tiering.is_enabled.then_some(retention);
+        if led.retention != retention {
+            led.expiry.call_off();
+        }
+        (led.retention, led.recorded, led.wanted) = (retention, recorded, led.wanted.merged(recorded));
+        led.bad_objects.retain(|it| recorded.start < it.offsets.end);
+        led.uploads.configure(config);
+        if !led.bad_objects.is_empty() || !image.tiers.bad_objects_of(id).is_empty() {
+            self.unrecorded.insert(id);
+        }
+        self.review_soon(now);
+    }
+
+    pub fn review_soon(&mut self, now: Moment) {
+        self.review_at = earliest([self.review_at, (!self.led.is_empty()).then_some(now + REVIEW)]);
+    }
+
+    pub fn stop(&mut self, id: PartitionId) -> bool {
+        self.led.remove(&id).is_some()
+    }
+
+    /// What has changed is to be recorded, along with the time.
+    pub fn note_change(&mut self, id: PartitionId, time: ClusterTime) {
+        if let Some(led) = self.led.get_mut(&id) {
+            led.wanted.clock_ms = led.wanted.clock_ms.max(led.time(time).uptime_ms);
+            self.unrecorded.insert(id);
+            self.has_news = true;
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, lanes: Option<&mut Lanes>) {
+        let time = store.timekeeper().time(now);
+        if self.review_at.take_if(|at| *at <= now.at).is_some() {
+            self.review(now.at, time, store);
+        }
+        let Some(lanes) = lanes else { return };
+        self.uploads.poll(now, &mut self.led, image, store, lanes);
+        while !self.to_list.is_empty() && lanes.has_room(now.at, Lane::Sweeps, MOST_SWEEPS) {
+            // They take turns, so that one whose listing always fails holds up no other.
+            let next = self.to_list.iter().find(|&&id| Some(id) > self.last_listed).or(self.to_list.first());
+            let id = *next.expect("it is not empty");
+            self.to_list.remove(&id);
+            self.last_listed = Some(id);
+            let Some((led, log)) = self.led.get_mut(&id).filter(|it| !it.is_listing).zip(store.log(id)) else { continue };
+            let (purpose, work) = match led.has_gap(log) {
+                true => (Purpose::Gap(log.start()), Work::List { after: led.wanted.end, before: 0, time: None }),
+                false => (Purpose::Sweep(led.recorded), Work::Sweep(led.recorded.start)),
+            };
+            led.is_listing = true;
+            self.listings.insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
+        }
+    }
+
+    fn review(&mut self, now: Moment, time: ClusterTime, store: &Store) {
+        let (mut rest, mut changed) = (LONGEST_REST, Vec::new());
+        self.bytes_not_uploaded = 0;
+        for (&id, led) in &mut self.led {
+            let log = store.log(id).expect("a leader's log is open");
+            if !led.is_listing && (led.has_gap(log) || led.needs_sweep()) {
+                self.to_list.insert(id);
+            }
+            if led.retention.is_none() || led.has_gap(log) {
+                continue;
+            }
+            self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
+            let upload_in = self.uploads.review(now, time, id, led, log);
+            let (expiry_in, clock_in) = (led.review_expiry(log, time), led.time_until_clock_is_due(time));
+            self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+            changed.extend((clock_in == Some(Duration::ZERO)).then_some(id));
+            rest = [upload_in, expiry_in, clock_in].into_iter().flatten().fold(rest, Duration::min);
+        }
+        changed.into_iter().for_each(|id| self.note_change(id, time));
+        self.review_at = (!self.led.is_empty()).then_some(now + rest.max(REVIEW));
+    }
+
+    pub fn handle_upload(&mut self, now: Now, number: u64, is_checked: bool, store: &Store) -> u64 {
+        let (id, bytes) = self.uploads.handle_done(number, is_checked, &mut self.led, store);
+        if bytes > 0 {
+            self.note_change(id, store.timekeeper().time(now));
+        }
+        self.review_soon(now.at);
+        bytes
+    }
+
+    pub fn handle_listing(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) {
+        let (id, tenure, purpose) = self.listings.remove(&number).expect("the job is of this lane");
+        let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id)) else { return };
+        let time = store.timekeeper().time(now);
+        led.is_listing = false;
+        match (purpose, outcome) {
+            (Purpose::Sweep(recorded), Some(Outcome::Listing(listing))) => {
+                led.handle_sweep(log, time, recorded, &listing);
+                self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+            }
+            (Purpose::Gap(local_start), Some(Outcome::Listing(listing))) => {
+                led.close_gap(log, local_start, &listing);
+                self.note_change(id, time);
+            }
+            _ => _ = self.to_list.insert(id),
+        }
+        self.review_soon(now.at);
+    }
+
+    /// What had expired at the `confirmed` time, by today's settings, may go.
+    pub fn confirm(&mut self, confirmed: ClusterTime, time: ClusterTime, store: &Store) {
+        for id in std::mem::take(&mut self.unconfirmed) {
+            let Some((led, log)) = self.led.get_mut(&id).zip(store.log(id)) else { continue };
+            if led.carry_out_expiry(log, confirmed) {
+                self.note_change(id, time);
+            } else if led.expiry.is_found() {
+                self.unconfirmed.insert(id);
+            }
+        }
+    }
+
+    /// Those that the metadata does not show yet.
+    pub fn proposals(&mut self, image: &Image) -> Vec<TierProposal> {
+        let mut proposals = Vec::new();
+        self.unrecorded.retain(|&partition| {
+            let Some(led) = self.led.get(&partition).filter(|it| it.retention.is_some()) else { return false };
+            let is_shown = led.recorded.merged(led.wanted) == led.recorded
+                && led.bad_objects == image.tiers.bad_objects_of(partition);
+            if !is_shown {
+                let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.bad_objects.clone());
+                proposals.push(TierProposal { partition, epoch, tier, bad_objects });
+            }
+            !is_shown
+        });
+        proposals
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.review_at, self.uploads.go_on_at])
+    }
+}

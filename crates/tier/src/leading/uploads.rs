@@ -1,0 +1,236 @@
+//! Gathers a partition's stable records into objects. Several may be on their way, and they count in their order.
+//!
+//! An object is begun once there is enough for one, or once its first record has waited long enough. It is gathered a
+//! little in each turn, from memory or at the disk's pace.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
+use shoal_base::{Batches, ClusterTime, Moment, Now, Offset, PartitionId, Threshold, mark, threshold};
+use shoal_metadata::{Image, Tier, TopicConfig};
+use shoal_storage::{Log, Lookup, Pick, Query, Reader, Store, Vintage};
+
+use super::Led;
+use crate::job::Work;
+use crate::lanes::{Lane, Lanes};
+use crate::name::Name;
+
+/// Stores charge for each request. With these, 40,000 slow partitions make about a dozen uploads a second.
+const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 << 20, 256);
+const LONGEST_WAIT: Duration = Duration::from_hours(1);
+
+pub const MOST: usize = 16;
+/// Of all uploads together. Each is in memory twice while it is checked.
+const MOST_BYTES: u64 = 128 << 20;
+const MOST_GATHERING: usize = 2;
+const BYTES_A_TURN: usize = 512 << 10;
+/// At the disk, uploads take turns with the clients.
+const READER: Reader = Reader::Client(u64::MAX);
+
+/// Of one partition.
+#[derive(Default)]
+pub struct Progress {
+    /// How much there must be for an object, or how long it must have waited. `None` if nothing is to be uploaded.
+    limits: Option<(u64, Duration)>,
+    /// In order, each with its job's number and whether it has been checked.
+    sent: VecDeque<(u64, Name, bool)>,
+    /// When the records behind those were first seen.
+    waiting_since: Option<Moment>,
+    /// It is queued, or being gathered.
+    is_due: bool,
+}
+
+#[derive(Default)]
+pub struct Uploads {
+    due: VecDeque<(PartitionId, u64)>,
+    gathering: Vec<Gathering>,
+    /// Each with its size.
+    under_way: BTreeMap<u64, (PartitionId, u64)>,
+    pub go_on_at: Option<Moment>,
+}
+
+struct Gathering {
+    id: PartitionId,
+    tenure: u64,
+    base: Offset,
+    pieces: Vec<Batches>,
+    bytes: u64,
+    max_timestamp: i64,
+    has_undated: bool,
+}
+
+enum Gathered {
+    Enough,
+    More,
+    Loading,
+    Nothing,
+}
+
+impl Progress {
+    pub fn configure(&mut self, config: &TopicConfig) {
+        let local = config.local_retention();
+        let wait = LONGEST_WAIT.min(local.segment_age).min(local.max_age.unwrap_or(Duration::MAX));
+        let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
+        self.limits = uploads.then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
+    }
+}
+
+impl Led {
+    /// The tier as it will be once all that has been sent is checked.
+    fn after_uploads(&self) -> Tier {
+        self.uploads.sent.back().map_or(self.wanted, |(_, name, _)| self.wanted.merged(tier_up_to(name)))
+    }
+}
+
+pub fn tier_up_to(name: &Name) -> Tier {
+    Tier {
+        end: name.end,
+        last: name.last.map(|it| (it.epoch, it.writer)),
+        bytes: name.bytes_before.saturating_add(name.bytes),
+        max_timestamp: name.max_timestamp_before.max(name.vintage.timestamp),
+        ..Tier::default()
+    }
+}
+
+impl Uploads {
+    /// Queues the partition if an object is due. Returns how long it is until then.
+    pub fn review(&mut self, now: Moment, time: ClusterTime, id: PartitionId, led: &mut Led, log: &Log) -> Option<Duration> {
+        let (from, progress) = (led.after_uploads().end, &mut led.uploads);
+        let (enough_bytes, wait) = progress.limits.filter(|_| !progress.is_due)?;
+        if from >= log.last_stable() {
+            progress.waiting_since = None;
+            return (from < log.end()).then_some(Duration::ZERO);
+        }
+        // Partitions that began together must not upload together ever after.
+        let wait = wait - wait / 4096 * (FxBuildHasher.hash_one((id, from)) % 1024) as u32;
+        let waited = (now - *progress.waiting_since.get_or_insert(now)).max(time.since(log.arrival_at(from)));
+        if waited < wait && stable_bytes_after(log, from) < enough_bytes {
+            return Some(if log.last_stable() < log.end() { Duration::ZERO } else { wait - waited });
+        }
+        progress.is_due = true;
+        self.due.push_back((id, led.tenure));
+        None
+    }
+
+    pub fn poll(&mut self, now: Now, led: &mut BTreeMap<PartitionId, Led>, image: &Image, store: &mut Store, lanes: &mut Lanes) {
+        self.go_on_at = None;
+        while !self.due.is_empty() && self.has_room(now.at, lanes) {
+            let (id, tenure) = self.due.pop_front().expect("it is not empty");
+            let Some(led) = led.get(&id).filter(|it| it.tenure == tenure) else { continue };
+            let (base, pieces) = (led.after_uploads().end, Vec::new());
+            self.gathering.push(Gathering { id, tenure, base, pieces, bytes: 0, max_timestamp: -1, has_undated: false });
+        }
+        for mut gathering in std::mem::take(&mut self.gathering) {
+            let id = gathering.id;
+            let gathered = match led.get(&id).filter(|it| it.tenure == gathering.tenure) {
+                Some(led) if led.uploads.limits.is_some() && led.after_uploads().end == gathering.base => {
+                    gathering.go_on(image, store)
+                }
+                _ => Gathered::Nothing,
+            };
+            if !matches!(gathered, Gathered::Loading) {
+                self.go_on_at = Some(now.at);
+            }
+            match (gathered, led.get_mut(&id).filter(|it| it.tenure == gathering.tenure)) {
+                (Gathered::More | Gathered::Loading, _) => self.gathering.push(gathering),
+                (Gathered::Enough, Some(led)) => self.send(now, gathering, led, store, lanes),
+                (_, led) => led.into_iter().for_each(|led| led.uploads.is_due = false),
+            }
+        }
+    }
+
+    fn has_room(&self, now: Moment, lanes: &Lanes) -> bool {
+        let coming = self.gathering.len() as u64 * OBJECT_BYTES.get();
+        self.gathering.len() < MOST_GATHERING
+            && self.gathering.len() + self.under_way.len() < lanes.width(now, Lane::Uploads, MOST)
+            && self.under_way.values().map(|it| it.1).sum::<u64>() + coming < MOST_BYTES
+    }
+
+    fn send(&mut self, now: Now, gathered: Gathering, led: &mut Led, store: &Store, lanes: &mut Lanes) {
+        let (id, base, end, bytes) = (gathered.id, gathered.base, gathered.end(), gathered.bytes);
+        let (log, time, before) = (store.log(id).expect("it was just read"), store.timekeeper().time(now), led.after_uploads());
+        let arrived = led.time_of(log.arrival_at(end - 1), time);
+        let name = Name {
+            base,
+            end,
+            upload: (led.epoch, lanes.next_number()),
+            last: log.reign_at(end - 1),
+            bytes,
+            index_bytes: 0,
+            index_checksum: 0,
+            vintage: Vintage { timestamp: gathered.max_timestamp, has_undated: gathered.has_undated, arrived },
+            bytes_before: before.bytes,
+            max_timestamp_before: before.max_timestamp,
+        };
+        let aborted = log.aborted_within(base..end).copied().collect();
+        let number = lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(name.into(), gathered.pieces, aborted));
+        self.under_way.insert(number, (id, bytes));
+        mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
+        led.uploads.sent.push_back((number, name, false));
+        led.uploads.waiting_since = None;
+        led.uploads.is_due = stable_bytes_after(log, end) >= OBJECT_BYTES.get();
+        self.due.extend(led.uploads.is_due.then_some((id, led.tenure)));
+    }
+
+    /// Returns the partition, and by how many bytes its tier has grown.
+    pub fn handle_done(&mut self, number: u64, is_checked: bool, led: &mut BTreeMap<PartitionId, Led>, store: &Store) -> (PartitionId, u64) {
+        let (id, _) = self.under_way.remove(&number).expect("the job is of this lane");
+        let Some((led, log)) = led.get_mut(&id).zip(store.log(id)) else { return (id, 0) };
+        let Some(at) = led.uploads.sent.iter().position(|it| it.0 == number) else { return (id, 0) };
+        if !is_checked {
+            // Those behind it are sent again too, so that whatever it has left is outranked at every offset.
+            led.uploads.sent.truncate(at);
+            led.uploads.waiting_since = Some(Moment::START);
+            return (id, 0);
+        }
+        led.uploads.sent[at].2 = true;
+        let mut bytes = 0;
+        while let Some((_, name, _)) = led.uploads.sent.pop_front_if(|it| it.2) {
+            assert!(name.base <= led.wanted.end, "each upload begins where the last has ended");
+            led.extend(log, tier_up_to(&name));
+            bytes += name.bytes;
+        }
+        (id, bytes)
+    }
+}
+
+fn stable_bytes_after(log: &Log, from: Offset) -> u64 {
+    log.estimated_bytes_after(from).saturating_sub(log.estimated_bytes_after(log.last_stable()))
+}
+
+impl Gathering {
+    fn end(&self) -> Offset {
+        self.pieces.last().map_or(self.base, Batches::end_offset)
+    }
+
+    fn go_on(&mut self, image: &Image, store: &mut Store) -> Gathered {
+        let is_fit = |log: &&Log| log.start() <= self.base && !log.is_outdated() && !log.must_compact_first(self.base);
+        let Some(stable) = store.log(self.id).filter(is_fit).map(Log::last_stable) else { return Gathered::Nothing };
+        let pick = Pick::Bytes(BYTES_A_TURN.min((OBJECT_BYTES.get() - self.bytes) as usize));
+        let found = match store.look_up(&Query { reader: READER, id: self.id, offsets: self.end()..stable, pick }) {
+            Lookup::Loading => return Gathered::Loading,
+            Lookup::Found(span) => span.pieces,
+            // What lies behind damage waits for its repair.
+            Lookup::Damaged => Vec::new(),
+        };
+        let (skips, known) = (image.skips(self.id), self.pieces.len());
+        match skips.is_empty() {
+            true => self.pieces.extend(found),
+            false => found.into_iter().for_each(|it| it.hide(|header| skips.iter().any(|skip| skip.hides(header)), &mut self.pieces)),
+        }
+        for header in self.pieces[known..].iter().flat_map(Batches::headers) {
+            self.bytes += header.size() as u64;
+            self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
+            self.has_undated |= Vintage::is_undated(header);
+        }
+        if self.pieces.is_empty() {
+            Gathered::Nothing
+        } else if self.pieces.len() == known || self.end() >= stable || self.bytes >= OBJECT_BYTES.get() {
+            Gathered::Enough
+        } else {
+            Gathered::More
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! An object's key: `CLUSTER/TOPIC-UUID/PARTITION/END-BASE.DETAILS`. The end has twenty digits, so that keys sort by it.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{ClusterId, LeaderEpoch, Offset, crc32c_of_pieces, decode, encode};
+use shoal_storage::{Reign, Vintage};
+use uuid::Uuid;
+
+const FORMAT: u8 = 1;
+
+/// All that can be known of an object without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    /// Its batches are all that end after `base`, and by `end`.
+    pub base: Offset,
+    pub end: Offset,
+    /// Its leader's epoch, and how many jobs that run had handed out. Of two objects with one offset, the greater counts.
+    pub upload: (LeaderEpoch, u64),
+    /// Of its last record.
+    pub last: Option<Reign>,
+    /// Of its batches, and of its index behind them.
+    pub bytes: u64,
+    pub index_bytes: u32,
+    pub index_checksum: u32,
+    /// Its arrival is by the [tier's clock](shoal_metadata::Tier::clock_ms).
+    pub vintage: Vintage,
+    /// Of all that the partition uploaded before it.
+    pub bytes_before: u64,
+    pub max_timestamp_before: i64,
+}
+
+impl Name {
+    pub fn key(&self, folder: &str) -> String {
+        let details = encode(&(FORMAT, self));
+        let checksum = crc32c_of_pieces([folder.as_bytes(), &details].into_iter());
+        format!("{folder}/{:020}-{}.{}{checksum:08x}", self.end, self.base, hex::encode(details))
+    }
+
+    /// `None` for whatever else somebody has put in the folder, and for an object of another one.
+    pub fn parse(folder: &str, key: &str) -> Option<Self> {
+        let details = hex::decode(key.rsplit_once('.')?.1).ok()?;
+        let (_, name): (u8, Self) = decode(details.split_last_chunk::<4>()?.0).ok()?;
+        (name.key(folder) == key && (0..name.end).contains(&name.base)).then_some(name)
+    }
+}
+
+pub fn topic_folder(cluster: ClusterId, topic: Uuid) -> String {
+    format!("{}/{topic}", cluster.0)
+}
+
+/// It sorts behind every object that ends by this offset, and before all others.
+pub fn key_after(folder: &str, offset: Offset) -> String {
+    format!("{folder}/{offset:020}.")
+}

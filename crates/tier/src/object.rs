@@ -1,0 +1,84 @@
+//! What an object holds: batches as Kafka has them, and then an index.
+//!
+//! The name has the index's checksum, and the index has those of the *blocks*, into which it divides the batches. So nothing
+//! is served that differs from what was uploaded, even in the offset and the epoch, which a batch's own checksum leaves out.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_base::{
+    Batch, Batches, Offset, Packer, Threshold, crc32c, decode, encode_onto, threshold,
+};
+use shoal_storage::Aborted;
+
+use crate::name::Name;
+
+/// A block ends with the batch that reaches this size.
+const BLOCK_BYTES: Threshold<usize> = threshold!("tier: bytes of a block", 256 << 10, 64);
+/// A smaller batch would be copied on its way to a socket anyway.
+const SHARED_FROM: usize = 4 << 10;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Index {
+    pub blocks: Vec<Block>,
+    /// All that may have batches in the object, wherever their markers are.
+    pub aborted: Vec<Aborted>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub end: Offset,
+    pub position: u64,
+    pub bytes: u32,
+    pub max_timestamp: i64,
+    checksum: u32,
+}
+
+/// Returns the object, and completes its name.
+pub fn seal(name: &mut Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Bytes {
+    let mut object = Vec::with_capacity(name.bytes as usize + (8 << 10));
+    let (mut index, mut position, mut max_timestamp) = (Index { blocks: Vec::new(), aborted }, 0, i64::MIN);
+    for batch in pieces.into_iter().flat_map(Batches::split) {
+        object.extend_from_slice(&batch);
+        max_timestamp = max_timestamp.max(batch.header().max_timestamp());
+        let (end, block) = (batch.header().end_offset(), &object[position..]);
+        if block.len() >= BLOCK_BYTES.get() || end == name.end {
+            let (bytes, checksum) = (block.len() as u32, crc32c(block));
+            index.blocks.push(Block { end, position: position as u64, bytes, max_timestamp, checksum });
+            (position, max_timestamp) = (object.len(), i64::MIN);
+        }
+    }
+    assert_eq!((position, object.len()), (name.bytes as usize, position), "the name is of these batches");
+    encode_onto(&mut object, &index);
+    (name.index_bytes, name.index_checksum) = ((object.len() - position) as u32, crc32c(&object[position..]));
+    object.into()
+}
+
+impl Index {
+    /// `None` if it is corrupt.
+    pub fn read(name: &Name, bytes: &[u8]) -> Option<Self> {
+        let index: Self = (crc32c(bytes) == name.index_checksum).then(|| decode(bytes).ok())??;
+        let follows = |pair: &[Block]| {
+            pair[0].end < pair[1].end && pair[0].position.checked_add(pair[0].bytes.into()) == Some(pair[1].position)
+        };
+        let (first, last) = (index.blocks.first()?, index.blocks.last()?);
+        (first.position == 0 && last.end == name.end && index.blocks.windows(2).all(follows)).then_some(index)
+    }
+}
+
+impl Block {
+    /// The batches that end by `until`. `None` if it is corrupt.
+    pub fn read(&self, mut bytes: Bytes, until: Offset) -> Option<Vec<Batches>> {
+        if crc32c(&bytes) != self.checksum {
+            return None;
+        }
+        let mut packer = Packer::default();
+        while !bytes.is_empty() {
+            match Batch::split_from(&mut bytes).ok()? {
+                batch if batch.header().end_offset() > until => break,
+                batch if batch.len() < SHARED_FROM => packer.copy(&batch),
+                batch => packer.share(batch),
+            }
+        }
+        Some(packer.finish())
+    }
+}

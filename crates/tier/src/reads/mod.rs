@@ -1,0 +1,315 @@
+//! Reads of records that only the store has. A reader needs a page of names, an object's index, and then its blocks.
+//!
+//! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by twice what
+//! it has had so far. Its loads have their own memory, and take none from writers or the disk.
+
+mod cache;
+mod loads;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{Batches, Moment, Offset, PartitionId, Recent, earliest, mark};
+use shoal_metadata::BadObject;
+use shoal_storage::{AbortedBatches, Log, Pick, Query, Reader, Span};
+
+use self::cache::{Cache, Cached, Kind, Object, ROOM};
+pub use self::loads::Finding;
+use self::loads::{Load, Loads, Progress, What};
+use crate::job::Outcome;
+use crate::lanes::Lanes;
+use crate::listing::Listing;
+
+pub const MOST_LOADS: usize = 64;
+/// Of the cache: the most that is read ahead of one reader, and that one load brings.
+const AHEAD_SHARE: usize = 4;
+const LOAD_SHARE: usize = 64;
+const MOST_STEPS_AHEAD: usize = 192;
+const MOST_STREAMS: usize = 8192;
+const STREAM_LINGERS: Duration = Duration::from_secs(10);
+/// A fetch holds its other partitions back for a load, so one that has taken this long is no longer waited for.
+const OVERDUE: Duration = Duration::from_secs(2);
+
+pub enum Remote {
+    /// With the aborted transactions among its batches.
+    Found(Span, Arc<AbortedBatches>),
+    /// Nothing before this offset is what was asked for, and the rest is local.
+    Passed(Offset),
+    /// The partition will be [woken](crate::Output::Readable).
+    Loading,
+    /// For now, or until somebody puts an object back.
+    Unavailable,
+}
+
+#[derive(Default)]
+pub struct Reads {
+    cache: Cache,
+    pub loads: Loads,
+    streams: BTreeMap<(PartitionId, Reader), Stream>,
+    /// By its time and its first offset, how far each search has come, and whether it has bisected.
+    searches: Recent<(PartitionId, u64, i64, Offset), (Offset, bool), 1024>,
+    /// Counts the partitions that were forgotten, and with them every search.
+    forgotten: u64,
+}
+
+struct Stream {
+    next: Offset,
+    bytes: usize,
+    used: Moment,
+}
+
+/// One partition, for the length of one call.
+pub struct Place<'a> {
+    pub now: Moment,
+    pub id: PartitionId,
+    pub folder: &'a Arc<str>,
+    pub log: &'a Log,
+}
+
+/// What is known of an offset.
+enum Step {
+    Block(Range<Offset>, Arc<[Batches]>, Arc<AbortedBatches>),
+    /// Nothing before this is as late as the time that is sought.
+    Skip(Offset),
+    /// With the end of what is coming, and its size if that is known.
+    Coming { since: Moment, until: Option<Offset>, bytes: usize },
+    Needs(Load, usize),
+    Failed,
+}
+
+impl Reads {
+    pub fn look_up(&mut self, place: &Place<'_>, query: &Query) -> Remote {
+        let (time, max_bytes) = query.pick.time_and_bytes();
+        let search = time.map(|time| (place.id, self.forgotten, time, query.offsets.start));
+        let known = search.and_then(|it| self.searches.get(&it).copied());
+        let (mut from, mut has_bisected) = known.unwrap_or((query.offsets.start, false));
+        let answer = loop {
+            if from >= place.log.start().min(query.offsets.end) {
+                break Remote::Passed(from);
+            }
+            match self.step(place, from, time, max_bytes) {
+                Step::Skip(until) => from = until,
+                Step::Block(offsets, pieces, aborted) => match span_of(&pieces, from..query.offsets.end, query.pick) {
+                    span if span.pieces.is_empty() && offsets.end <= query.offsets.end => from = offsets.end,
+                    span => {
+                        if time.is_none() && !span.pieces.is_empty() {
+                            self.follow(place, query.reader, from, &span, offsets.end, max_bytes);
+                        }
+                        break Remote::Found(span, aborted);
+                    }
+                },
+                Step::Coming { since, .. } => break self.waiting(place, since),
+                Step::Failed => break Remote::Unavailable,
+                Step::Needs(mut load, _) => {
+                    if let What::Listing(_, bisects_for) = &mut load.what {
+                        (*bisects_for, has_bisected) = (time.filter(|_| !has_bisected), true);
+                    }
+                    break if self.loads.ask(place.now, load) { self.waiting(place, place.now) } else { Remote::Unavailable };
+                }
+            }
+        };
+        search.into_iter().for_each(|it| self.searches.insert(it, (from, has_bisected)));
+        answer
+    }
+
+    fn waiting(&self, place: &Place<'_>, since: Moment) -> Remote {
+        let is_hopeful = place.now < since + OVERDUE && !self.loads.failing.contains(&place.id);
+        mark!("tier: a read does not wait for a store that is away", if !is_hopeful);
+        if is_hopeful { Remote::Loading } else { Remote::Unavailable }
+    }
+
+    /// Begins what a look-up is about to need, unless the store has enough to do. Returns whether that is here or on its way.
+    pub fn load_ahead(&mut self, place: &Place<'_>, query: &Query) -> bool {
+        let has_room = self.loads.have_room_to_spare(&self.cache);
+        match query.pick {
+            Pick::AsLateAs(_) => has_room && !matches!(self.look_up(place, query), Remote::Unavailable),
+            Pick::Bytes(bytes) => match self.step(place, query.offsets.start, None, bytes) {
+                Step::Needs(load, _) => has_room && self.loads.ask(place.now, load),
+                step => !matches!(step, Step::Failed),
+            },
+        }
+    }
+
+    fn step(&mut self, place: &Place<'_>, offset: Offset, time: Option<i64>, load_bytes: usize) -> Step {
+        let &Place { now, id, .. } = place;
+        if let Some((offsets, Cached::Block(pieces, aborted))) = self.cache.get(now, id, Kind::Block, offset) {
+            return Step::Block(offsets, pieces, aborted);
+        }
+        if let Some(step) = self.progress(id, Kind::Block, offset) {
+            return step;
+        }
+        if let Some((offsets, Cached::Index(object))) = self.cache.get(now, id, Kind::Index, offset) {
+            return self.step_in_object(place, object, offsets, offset, time, load_bytes);
+        }
+        if let Some(step) = self.progress(id, Kind::Index, offset) {
+            return step;
+        }
+        if let Some((offsets, Cached::Listing(listing))) = self.cache.get(now, id, Kind::Listing, offset) {
+            return self.step_in_listing(place, &listing, offset..offsets.end, time);
+        }
+        if let Some(until) = time.and_then(|time| self.bisected_until(place, offset, time)) {
+            return Step::Skip(until);
+        }
+        match self.progress(id, Kind::Listing, offset) {
+            Some(Step::Coming { since, .. }) => Step::Coming { since, until: None, bytes: 0 },
+            _ => Step::Needs(place.load(offset..offset + 1, What::Listing(place.log.start(), None)), 0),
+        }
+    }
+
+    fn progress(&mut self, id: PartitionId, kind: Kind, offset: Offset) -> Option<Step> {
+        self.loads.progress.find(id, kind, offset).map(|(offsets, progress)| match *progress {
+            Progress::Loading { since, bytes } => Step::Coming { since, until: Some(offsets.end), bytes },
+            Progress::Failed { .. } => Step::Failed,
+        })
+    }
+
+    /// A bisection brings a page from further on.
+    fn bisected_until(&mut self, place: &Place<'_>, offset: Offset, time: i64) -> Option<Offset> {
+        let skip = |listing: &Arc<Listing>| early_until(place, listing, listing.after + 1, time);
+        self.cache.listings_of(place.id).filter_map(skip).filter(|&until| offset < until).max()
+    }
+
+    fn step_in_listing(&mut self, place: &Place<'_>, listing: &Listing, offsets: Range<Offset>, time: Option<i64>) -> Step {
+        let offset = offsets.start;
+        if let Some(until) = time.and_then(|time| early_until(place, listing, offsets.end, time)).filter(|&it| offset < it) {
+            return Step::Skip(until);
+        }
+        let (end, is_missing) = match listing.holder_of(place.log, offset) {
+            Some(holder) if Some(holder.object.name.vintage.timestamp) < time => return Step::Skip(holder.until),
+            Some(holder) if holder.object.has_its_size => {
+                let name = holder.object.name;
+                return Step::Needs(place.load(offset..holder.until, What::Index(name.into())), name.bytes as usize);
+            }
+            Some(holder) => (holder.until, false),
+            None => (listing.next_boundary(offset).min(offsets.end), true),
+        };
+        // The page would hide that the object has been put back.
+        self.cache.forget_listings(place.id);
+        self.loads.note_bad(place.now, place.id, BadObject { offsets: offset..end, is_missing });
+        Step::Failed
+    }
+
+    fn step_in_object(
+        &mut self,
+        place: &Place<'_>,
+        object: Arc<Object>,
+        held: Range<Offset>,
+        offset: Offset,
+        time: Option<i64>,
+        load_bytes: usize,
+    ) -> Step {
+        let first = object.blocks.partition_point(|it| it.end <= offset);
+        if Some(object.blocks[first].max_timestamp) < time {
+            return Step::Skip(object.blocks[first].end.min(held.end));
+        }
+        let from = object.blocks[..first].last().map_or(held.start, |it| it.end.max(held.start));
+        // The offset may lie near the first block's end, so that does not count.
+        let (mut blocks, mut bytes) = (vec![object.blocks[first]], 0);
+        for &block in &object.blocks[first + 1..] {
+            let begins = blocks[blocks.len() - 1].end;
+            if bytes >= load_bytes.min(ROOM.get() / LOAD_SHARE)
+                || begins >= held.end
+                || self.cache.get(place.now, place.id, Kind::Block, begins).is_some()
+                || self.progress(place.id, Kind::Block, begins).is_some()
+            {
+                break;
+            }
+            bytes += block.bytes as usize;
+            blocks.push(block);
+        }
+        let load = place.load(from..blocks[blocks.len() - 1].end.min(held.end), What::Blocks(object, blocks));
+        let bytes = load.bytes();
+        Step::Needs(load, bytes)
+    }
+
+    /// Takes note of what a reader has been given from a block, and reads ahead of it.
+    fn follow(&mut self, place: &Place<'_>, reader: Reader, from: Offset, span: &Span, block_end: Offset, max_bytes: usize) {
+        let (key, next) = ((place.id, reader), span.offsets().end);
+        let earlier = self.streams.get(&key).filter(|it| it.next == from).map_or(0, |it| it.bytes);
+        // A fetch that had no room for what it found asks for the same again.
+        let earlier = self.streams.get(&key).filter(|it| (from + 1..block_end + 1).contains(&it.next)).map_or(earlier, |it| it.bytes);
+        if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
+            let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>();
+            self.streams.insert(key, Stream { next, bytes, used: place.now });
+        }
+        if next < block_end {
+            return;
+        }
+        self.cache.note_passed(place.id, Kind::Block, from);
+        let window = (2 * earlier).min(ROOM.get() / AHEAD_SHARE.max(2 * self.streams.len()));
+        let (mut offset, mut ahead) = (next, 0);
+        for _ in 0..MOST_STEPS_AHEAD {
+            if ahead >= window || offset >= place.log.start() {
+                return;
+            }
+            let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / 8)) {
+                Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
+                Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
+                Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
+                    mark!("tier: a reader is read ahead of");
+                    let (kind, until) = (load.kind(), load.offsets.end);
+                    self.loads.ask(place.now, load);
+                    if kind == Kind::Listing {
+                        return;
+                    }
+                    (until, bytes)
+                }
+                _ => return,
+            };
+            (offset, ahead) = (until, ahead + bytes);
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Moment, number: u64, outcome: Option<Outcome>) {
+        self.loads.handle_done(now, number, outcome, &mut self.cache);
+    }
+
+    pub fn poll(&mut self, now: Moment, lanes: &mut Lanes) {
+        self.loads.poll(now, lanes);
+        if self.cache.expire_at.is_some_and(|at| at <= now) {
+            self.cache.expire(now);
+            self.streams.retain(|_, stream| now < stream.used + STREAM_LINGERS);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.cache.expire_at, self.loads.retry_at])
+    }
+
+    /// For a partition that is led no longer. Its history may be another by the next time.
+    pub fn forget(&mut self, id: PartitionId) {
+        self.cache.forget(id);
+        self.loads.forget(id);
+        self.forgotten += 1;
+    }
+}
+
+impl Place<'_> {
+    fn load(&self, offsets: Range<Offset>, what: What) -> Load {
+        Load { id: self.id, folder: Arc::clone(self.folder), offsets, what }
+    }
+}
+
+/// How far the page shows that no record is as late as this, by its objects that begin before `reach`.
+fn early_until(place: &Place<'_>, listing: &Listing, reach: Offset, time: i64) -> Option<Offset> {
+    let counts = |name: &crate::name::Name| {
+        (listing.after..reach).contains(&name.base)
+            && listing.holder_of(place.log, name.base).is_some_and(|it| it.object.name == *name)
+    };
+    let mut names = listing.objects.iter().map(|it| &it.name);
+    names.rfind(|name| name.max_timestamp_before < time && counts(name)).map(|name| name.base)
+}
+
+fn span_of(pieces: &[Batches], offsets: Range<Offset>, pick: Pick) -> Span {
+    let later = pieces[pieces.partition_point(|it| it.end_offset() <= offsets.start)..].iter().cloned();
+    match pick {
+        Pick::Bytes(_) => Span::of(later, offsets, pick),
+        Pick::AsLateAs(_) => {
+            let from = offsets.start;
+            let batches = later.flat_map(Batches::split).filter(|it| from < it.header().end_offset());
+            Span::of(batches.map(Batches::from), offsets, pick)
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! All the tiered partitions of one broker: inputs only take note, and `poll` acts on them.
+
+use std::mem::{self, discriminant};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
+use shoal_metadata::{Image, StoreId, StoreTrouble, TierRequest};
+use shoal_storage::{Lsn, Pick, Query, Reader, Store};
+
+use crate::job::{Done, Job};
+use crate::lanes::{Lane, Lanes};
+use crate::leading::{Clock, Leading};
+use crate::reads::{Place, Reads, Remote};
+use crate::upkeep::Upkeep;
+
+/// News for the controller waits so long for company, and is repeated after so long.
+const GATHER: Duration = Duration::from_millis(100);
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// Between reads of what was found missing or corrupt, in case it has been put back.
+const TEST_AGAIN: Duration = Duration::from_secs(4);
+
+pub enum Output {
+    Job(Job),
+    Ask(TierRequest),
+    /// A read of this partition may now give a different answer.
+    Readable(PartitionId),
+}
+
+/// Since the broker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub uploads: u64,
+    pub bytes_uploaded: u64,
+    pub bytes_read: u64,
+    pub failures: u64,
+    /// Of the partitions that it leads now.
+    pub bytes_not_uploaded: u64,
+}
+
+pub struct Tiering {
+    me: Sender,
+    has_store: bool,
+    is_controller: bool,
+    lanes: Lanes,
+    leading: Leading,
+    reads: Reads,
+    upkeep: Upkeep,
+    /// Followers keep time too, so that a change of leader loses none.
+    clocks: FxHashMap<PartitionId, Clock>,
+    trouble: Option<StoreTrouble>,
+    /// Something has happened that the marker, deleted topics or the controller may have to know of.
+    is_stirred: bool,
+    stir_at: Option<Moment>,
+    ask_at: Option<Moment>,
+    test_at: Option<Moment>,
+    written: Lsn,
+    counts: Counts,
+}
+
+impl Tiering {
+    pub fn new(me: Sender) -> Self {
+        let (lanes, leading, reads, upkeep, clocks, written, counts) = Default::default();
+        let (has_store, is_controller, is_stirred) = (false, false, false);
+        let (trouble, stir_at, ask_at, test_at) = (None, None, None, None);
+        Self { me, has_store, is_controller, lanes, leading, reads, upkeep, clocks, trouble, is_stirred, stir_at, ask_at, test_at, written, counts }
+    }
+
+    /// From now on its driver runs jobs.
+    pub fn use_store(&mut self) {
+        self.has_store = true;
+    }
+
+    pub fn handle_controller(&mut self, controller: Option<BrokerId>) {
+        (self.is_controller, self.is_stirred) = (controller == Some(self.me.id), true);
+    }
+
+    pub fn handle_image(&mut self) {
+        self.is_stirred = true;
+    }
+
+    /// For a partition of which this broker has a replica, whenever its metadata may have changed.
+    pub fn handle_partition(&mut self, now: Now, image: &Image, store: &Store, id: PartitionId, leads: bool) {
+        let (topic, recorded) = (image.topic(id.topic), image.tiers.get(id));
+        let Some(topic) = topic.filter(|it| it.config.tiering.is_enabled || recorded.is_some()) else {
+            return self.stop_leading(id);
+        };
+        let reading_ms = recorded.unwrap_or_default().clock_ms;
+        let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms };
+        let clock = self.clocks.entry(id).or_insert(seen);
+        if clock.reading_ms != reading_ms {
+            *clock = seen;
+        }
+        if leads {
+            self.leading.handle_metadata(now.at, image, topic, id, *clock);
+            if !image.tiers.bad_objects_of(id).is_empty() {
+                self.test_at.get_or_insert(now.at + TEST_AGAIN);
+            }
+        }
+    }
+
+    pub fn stop_leading(&mut self, id: PartitionId) {
+        if self.leading.stop(id) {
+            self.reads.forget(id);
+        }
+    }
+
+    /// The broker has no replica of it any more.
+    pub fn forget(&mut self, id: PartitionId) {
+        self.clocks.remove(&id);
+    }
+
+    /// For records before the local start of a partition that this broker leads.
+    pub fn look_up(&mut self, now: Moment, store: &Store, query: &Query) -> Remote {
+        let led = self.leading.led.get(&query.id).zip(store.log(query.id));
+        match (led, query.pick) {
+            (Some((led, log)), Pick::AsLateAs(time)) if led.wanted.max_timestamp < time && !led.has_gap(log) => {
+                Remote::Passed(log.start())
+            }
+            (Some((led, log)), _) if self.has_store => {
+                self.reads.look_up(&Place { now, id: query.id, folder: &led.folder, log }, query)
+            }
+            _ => Remote::Unavailable,
+        }
+    }
+
+    /// Begins what a look-up is about to need, if the store has time. Returns whether that is here or on its way.
+    pub fn load_ahead(&mut self, now: Moment, store: &Store, query: &Query) -> bool {
+        let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
+        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
+            .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, folder: &led.folder, log }, query))
+    }
+
+    pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
+        let lane = self.lanes.finish(now.at, number, outcome.as_ref().err());
+        self.is_stirred |= lane != Lane::Reads || outcome.is_err() || self.trouble.is_some();
+        match lane {
+            Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
+            Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
+            Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
+            Lane::Uploads => {
+                self.counts.uploads += u64::from(outcome.is_ok());
+                self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.is_ok(), store);
+            }
+        }
+    }
+
+    /// Whether something has expired, and waits for [`Self::confirm`].
+    pub fn awaits_confirmation(&self) -> bool {
+        !self.leading.unconfirmed.is_empty()
+    }
+
+    /// The settings in the image were in force at this time.
+    pub fn confirm(&mut self, now: Now, store: &Store, confirmed: ClusterTime) {
+        self.leading.confirm(confirmed, store.timekeeper().time(now), store);
+    }
+
+    pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, mut output: impl FnMut(Output)) {
+        if image.index == 0 || !self.has_store && image.tiers.store.is_none() {
+            return;
+        }
+        if mem::replace(&mut self.written, store.written()) != store.written() {
+            self.leading.review_soon(now.at);
+        }
+        let is_stirred = mem::take(&mut self.is_stirred) | self.stir_at.take_if(|at| *at <= now.at).is_some();
+        if is_stirred && self.has_store {
+            let own = StoreId(self.me.incarnation.0);
+            self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
+        }
+        self.leading.poll(now, image, store, self.has_store.then_some(&mut self.lanes));
+        if self.test_at.take_if(|at| *at <= now.at).is_some() {
+            self.test_bad_objects(now.at, store);
+        }
+        self.reads.poll(now.at, &mut self.lanes);
+        self.note_findings(now, store);
+        if is_stirred {
+            self.review_trouble(now.at);
+        }
+        if is_stirred || !self.lanes.jobs.is_empty() {
+            self.stir_at = earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at)]);
+        }
+        if mem::take(&mut self.leading.has_news) || is_stirred && self.requests(image).next().is_some() {
+            self.ask_at = earliest([self.ask_at, Some(now.at + GATHER)]);
+        }
+        if self.ask_at.take_if(|at| *at <= now.at).is_some() {
+            let proposals = self.leading.proposals(image);
+            let moves = (!proposals.is_empty()).then_some(TierRequest::Move(proposals));
+            for request in Vec::from_iter(self.requests(image).chain(moves)) {
+                self.ask_at = Some(now.at + ASK_AGAIN);
+                output(Output::Ask(request));
+            }
+        }
+        self.lanes.jobs.drain(..).map(Output::Job).for_each(&mut output);
+        self.reads.loads.woken.drain(..).map(Output::Readable).for_each(output);
+    }
+
+    fn note_findings(&mut self, now: Now, store: &Store) {
+        for (id, finding) in mem::take(&mut self.reads.loads.findings) {
+            let Some(led) = self.leading.led.get_mut(&id) else { continue };
+            let before = led.bad_objects.clone();
+            led.note(finding);
+            if led.bad_objects != before {
+                self.leading.note_change(id, store.timekeeper().time(now));
+            }
+        }
+    }
+
+    fn test_bad_objects(&mut self, now: Moment, store: &Store) {
+        for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
+            let log = store.log(id).expect("a leader's log is open");
+            for bad in &led.bad_objects {
+                let offsets = bad.offsets.start.max(led.wanted.start)..bad.offsets.end;
+                let query = Query { reader: Reader::Broker, id, offsets, pick: Pick::Bytes(0) };
+                self.reads.test(&Place { now, id, folder: &led.folder, log }, &query);
+                self.test_at = Some(now + TEST_AGAIN);
+            }
+        }
+    }
+
+    /// An error's words may differ each time, so those on record stay for as long as the trouble does.
+    fn review_trouble(&mut self, now: Moment) {
+        let trouble = if self.has_store { self.lanes.trouble(now) } else { Some(StoreTrouble::NotConfigured) };
+        if trouble.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
+            match &trouble {
+                Some(trouble) => tracing::warn!("this broker {trouble}"),
+                None => tracing::info!("the object store no longer fails"),
+            }
+            self.trouble = trouble;
+        }
+    }
+
+    fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
+        let is_news = image.tiers.troubles.get(&self.me.id) != self.trouble.as_ref();
+        self.upkeep.requests(image).chain(is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone())))
+    }
+
+    pub fn counts(&self) -> Counts {
+        let (bytes_read, failures) = (self.reads.loads.bytes_read, self.lanes.failures);
+        Counts { bytes_read, failures, bytes_not_uploaded: self.leading.bytes_not_uploaded, ..self.counts }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.leading.deadline(), self.reads.deadline(), self.stir_at, self.ask_at, self.test_at])
+    }
+}

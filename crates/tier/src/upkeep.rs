@@ -1,0 +1,85 @@
+//! The jobs that are of no partition: marking the store as the cluster's, and deleting the objects of deleted topics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{Moment, Threshold, Version, mark, threshold};
+use shoal_metadata::{Image, StoreId, TierRequest};
+use uuid::Uuid;
+
+use crate::job::{Outcome, Work};
+use crate::lanes::{Lane, Lanes};
+use crate::name::topic_folder;
+
+pub const MOST_JOBS: usize = 1;
+/// A leader that has missed a topic's deletion may still be uploading, so the folder is emptied again after so long.
+const SECOND_PASS_S: Threshold<u64> = threshold!("tier: seconds until a deleted topic is emptied again", 600, 20);
+
+#[derive(Default)]
+pub struct Upkeep {
+    /// The marker that this run has written or seen.
+    found: Option<StoreId>,
+    /// Only the controller's broker empties topics, and a new one begins again.
+    emptying: BTreeMap<Uuid, Pass>,
+    under_way: Option<Task>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    First,
+    Second(Moment),
+    Over,
+}
+
+enum Task {
+    Marker(StoreId),
+    Empty(Uuid),
+}
+
+impl Upkeep {
+    /// `own` is the marker that this run would give an unmarked store.
+    pub fn poll(&mut self, now: Moment, image: &Image, own: StoreId, is_controller: bool, lanes: &mut Lanes) {
+        let deleted = &image.tiers.deleted_topics;
+        self.emptying.retain(|uuid, _| is_controller && deleted.contains(uuid));
+        deleted.iter().filter(|_| is_controller).for_each(|&it| _ = self.emptying.entry(it).or_insert(Pass::First));
+        let store = image.tiers.store.unwrap_or(own);
+        lanes.marker = store.marker(image.cluster).into();
+        if image.version < Version::SECOND || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
+            return;
+        }
+        let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Second(at) if at <= now);
+        if self.found != Some(store) {
+            let work = if image.tiers.store.is_some() { Work::FindMarker } else { Work::PutMarker };
+            lanes.begin(now, Lane::Upkeep, &Arc::default(), work);
+            self.under_way = Some(Task::Marker(store));
+        } else if let Some((&uuid, _)) = self.emptying.iter().find(|&(_, &pass)| is_due(pass)) {
+            lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty);
+            self.under_way = Some(Task::Empty(uuid));
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>) {
+        match (self.under_way.take().expect("the lane has one job"), outcome) {
+            (Task::Marker(store), Some(_)) => self.found = Some(store),
+            (Task::Empty(uuid), Some(Outcome::Finished)) => {
+                mark!("tier: a deleted topic's objects are deleted");
+                let second = Pass::Second(now + Duration::from_secs(SECOND_PASS_S.get()));
+                self.emptying.entry(uuid).and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
+            }
+            _ => {}
+        }
+    }
+
+    /// Until the metadata shows them.
+    pub fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
+        let emptied = self.emptying.iter().filter(|&(_, &pass)| pass == Pass::Over);
+        let marked = self.found.filter(|_| image.tiers.store.is_none()).map(TierRequest::MarkStore);
+        marked.into_iter().chain(emptied.map(|(&uuid, _)| TierRequest::ReportEmptied(uuid)))
+    }
+
+    pub fn deadline(&self, now: Moment) -> Option<Moment> {
+        let second_passes = self.emptying.values().filter_map(|it| if let Pass::Second(at) = *it { Some(at) } else { None });
+        second_passes.filter(|&at| now < at).min()
+    }
+}
