@@ -44,7 +44,7 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
+use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, ProducerIds, Produces, Recompressing};
 use crate::fence::Point;
 use crate::groups::Inquiries;
 use crate::handler::{Call, Handler};
@@ -110,6 +110,7 @@ pub struct Api {
     connections: Connections,
     logins: Logins,
     produces: Produces,
+    participant: Participant,
     pace: Pace,
     producer_ids: ProducerIds,
     fetches: Fetches,
@@ -139,6 +140,7 @@ impl Api {
             connections: Connections::default(),
             logins: Logins::new(policy),
             produces: Produces::default(),
+            participant: Participant::new(seed),
             pace: Pace::default(),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
@@ -301,7 +303,8 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
+    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
+        self.participant.permits.handle_image(now, replicas);
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -358,6 +361,7 @@ impl Api {
         while let Some((connection, present)) = self.connections.next_present(now.at) {
             self.resume(now, connection, present, replicas);
         }
+        self.poll_participant(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -394,6 +398,7 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
+            self.participant.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
@@ -416,6 +421,10 @@ impl Api {
     /// Whether there were any.
     fn take_notices(&mut self, now: Now, replicas: &mut Replicas) -> bool {
         let mut any = false;
+        while let Some((from, message)) = replicas.next_transaction() {
+            any = true;
+            self.handle_transaction_for_partition(now, from, message, replicas);
+        }
         while let Some(notice) = replicas.next_notice() {
             any = true;
             let coordinator = &mut self.groups.coordinator;
@@ -426,12 +435,16 @@ impl Api {
                 Notice::Confirmed(waiter, outcome) => {
                     coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
+                Notice::Written(waiter, outcome) if Markers::owns(waiter) => {
+                    self.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas);
+                }
                 Notice::Written(waiter, outcome) => {
                     self.handle_written(now, waiter, outcome, replicas);
                 }
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
                     coordinator.handle_elected(replicas.image(), id);
+                    self.participant.watch(now, id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
@@ -441,6 +454,7 @@ impl Api {
                 }
                 Notice::Deposed(id) => {
                     coordinator.handle_deposed(id);
+                    self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);
                 }

@@ -78,6 +78,7 @@ static APIS: &[Entry] = &[
     entry::<UpdateFeaturesRequest>(0..=2),
     entry::<EnvelopeRequest>(0..=0).with_fields_up_to(LONGEST_BYTES),
     entry::<DescribeClusterRequest>(0..=2),
+    entry::<DescribeProducersRequest>(0..=0).since(Version::SECOND),
     entry::<UnregisterBrokerRequest>(0..=0),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
@@ -97,6 +98,10 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    const fn since(self, since: Version) -> Self {
+        Self { since, ..self }
+    }
+
     const fn with_fields_up_to(self, longest_field: usize) -> Self {
         Self { longest_field, ..self }
     }

@@ -58,6 +58,8 @@ impl Floor {
 impl Topic {
     /// The one topic that the brokers create themselves, to keep consumer groups in.
     pub const OF_GROUPS: &str = "__consumer_offsets";
+    /// Where the coordinators of transactions keep their state.
+    pub const OF_TRANSACTIONS: &str = "__transaction_state";
     /// Where the cluster has that many brokers.
     pub const DEFAULT_COPIES: usize = 3;
     pub const MOST_COPIES: usize = 16;

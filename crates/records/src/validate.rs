@@ -8,6 +8,8 @@ use shoal_base::{BatchError, BatchHeader, NewBatch, crc32c};
 use crate::{Allowance, Codec, RecordError, Records, lz4};
 
 const NO_TIMESTAMP: i64 = -1;
+/// Among a batch's attributes.
+const TRANSACTIONAL: i16 = 1 << 4;
 
 #[derive(Clone, Debug)]
 pub struct Validated {
@@ -55,10 +57,11 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
 }
 
 fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
-    if header.attributes() & !Codec::MASK != 0 {
-        return Err(RecordError::Invalid(
-            "a producer may not send transactional or control batches, nor set the broker's time",
-        ));
+    if header.attributes() & !(Codec::MASK | TRANSACTIONAL) != 0 {
+        return Err(RecordError::Invalid("a producer may not send control batches, nor set the broker's time"));
+    }
+    if header.is_transactional() && header.sequence().is_none() {
+        return Err(RecordError::Invalid("a transactional batch needs a producer id"));
     }
     if i64::from(header.record_count()) != header.end_offset() - header.base_offset() {
         return Err(BatchError::Offsets.into());

@@ -1,6 +1,6 @@
 //! What clients can ask of the partitions that this broker leads.
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::Log;
 
@@ -68,6 +68,18 @@ impl Replicas {
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader_for(now, id, &batch)?;
         leader.append_replacement(cx, batch, waiter)
+    }
+
+    /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
+    pub fn append_marker(&mut self, now: Now, id: PartitionId, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.append_marker(cx, marker, waiter)
+    }
+
+    /// On `Ok`, one [`Notice::Written`] follows, which says whether all that the log holds now has been acknowledged.
+    pub fn await_log_end(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.await_log_end(cx, waiter)
     }
 
     fn leader_for(

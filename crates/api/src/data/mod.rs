@@ -1,6 +1,7 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
+mod describe_producers;
 mod fetch;
 mod gaps;
 mod given_up;
@@ -13,6 +14,7 @@ mod produce;
 mod recompression;
 mod throttling;
 mod timestamps;
+mod transactions;
 
 pub(crate) use fetch::Fetches;
 pub use gaps::GAP_MESSAGE;
@@ -26,6 +28,7 @@ pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;
 pub(crate) use throttling::ProduceQuota;
+pub(crate) use transactions::{Markers, Participant};
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

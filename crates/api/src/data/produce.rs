@@ -6,7 +6,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now, PartitionId, Sequence, prefetch_value};
+use shoal_base::{About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value};
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
@@ -18,6 +18,7 @@ use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
+use super::transactions::Permits;
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -32,12 +33,14 @@ const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
+const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 /// Of a batch. The processor streams the rest of a longer one by itself.
 const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Produce {
+    transactional_id: Option<Box<str>>,
     acks: i16,
     timeout: Duration,
     /// Of the whole request, which is what a quota counts.
@@ -74,8 +77,12 @@ impl Produce {
         if header.version < 3 {
             return Err(header.unsupported());
         }
-        let (_transaction, acks, timeout_ms) = (body.string()?, body.i16()?, body.i32()?);
+        let (transactional_id, acks, timeout_ms) = (body.string()?, body.i16()?, body.i32()?);
+        if transactional_id.is_some_and(|id| id.len() > longest_field) {
+            return Err(Malformed::LongField { limit: longest_field });
+        }
         let mut request = Box::new(Self {
+            transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             bytes: frame.len(),
@@ -163,7 +170,17 @@ impl Handler for Produce {
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to, &mut api.connections, waiter) {
+            let connections = &mut api.connections;
+            let taken = entry.prepare(now, replicas, &to, connections).and_then(|batch| {
+                let Some(producer) = batch.header().transactional_producer() else {
+                    return entry.append(now, replicas, &to, connections, batch, waiter);
+                };
+                let name = self.transactional_id.as_deref();
+                let permits = &mut api.participant.permits;
+                let admitted = entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
+                admitted.map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+            });
+            match taken {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -229,14 +246,14 @@ impl Entry {
         batch.len()
     }
 
-    fn append(
+    /// Gives up its batch, if the topic takes it from this client.
+    fn prepare(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &Replicas,
         to: &Responder,
         connections: &mut Connections,
-        waiter: Waiter,
-    ) -> Result<(), Failure> {
+    ) -> Result<NewBatch, Failure> {
         to.rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
@@ -274,12 +291,47 @@ impl Entry {
         fitness?;
         let records = batch.header().record_count() as u32;
         self.stage = Stage::Appended { broker_time, records, first_record };
+        if let Some(sequence) = self.sequence
+            && !to.rights.is_unbound()
+            && !connections.producer_owner(to.connection).may_use(sequence.producer)
+        {
+            return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
+        }
+        Ok(batch)
+    }
+
+    /// For a transactional batch. See [`Permits::admit`].
+    fn admit(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        permits: &mut Permits,
+        (name, producer): (Option<&str>, ProducerEpoch),
+        write: (Waiter, NewBatch),
+    ) -> Result<Option<NewBatch>, Failure> {
+        if replicas.image().version < Version::SECOND {
+            return Err(Failure::new(ErrorCode::InvalidRecord, TOO_OLD));
+        }
+        let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
+        to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
+        let about = || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
+        permits.admit(now, (self.id.expect("it has been prepared"), producer), about, write, replicas)
+    }
+
+    fn append(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        connections: &mut Connections,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
+        let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
+            unreachable!("it has been prepared")
+        };
         if let Some(sequence) = self.sequence {
-            if !to.rights.is_unbound()
-                && !connections.producer_owner(to.connection).may_use(sequence.producer)
-            {
-                return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
-            }
             if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
                 return Ok(replicas.append_first(now, id, batch, waiter)?);
             }
@@ -310,15 +362,19 @@ struct Waiting {
     since: Moment,
 }
 
+fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
+    (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES)
+}
+
 impl Api {
     pub(crate) fn handle_written(
         &mut self,
         now: Now,
-        Waiter(waiter): Waiter,
+        waiter: Waiter,
         outcome: Result<Written, Refusal>,
         replicas: &Replicas,
     ) {
-        let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
+        let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
@@ -354,12 +410,36 @@ impl Api {
                 _ => refusal.into(),
             }),
         };
+        self.count_outcome(now, key, outcome.is_ok(), replicas);
+    }
+
+    /// The batch's transaction may begin in its partition.
+    pub(super) fn append_parked(&mut self, now: Now, waiter: Waiter, batch: NewBatch, replicas: &mut Replicas) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &self.produces.waiting[key];
+        if let Err(failure) = request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter) {
+            self.refuse_parked(now, waiter, failure, replicas);
+        }
+    }
+
+    pub(super) fn refuse_parked(&mut self, now: Now, waiter: Waiter, mut failure: Failure, replicas: &Replicas) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &mut self.produces.waiting[key];
+        if failure.code == ErrorCode::TransactionAbortable && to.header.version < 11 {
+            failure.code = ErrorCode::InvalidTxnState;
+        }
+        request.entries[position].stage = Stage::Failed(failure);
+        self.count_outcome(now, key, false, replicas);
+    }
+
+    fn count_outcome(&mut self, now: Now, key: usize, is_written: bool, replicas: &Replicas) {
+        let waiting = &mut self.produces.waiting[key];
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
             let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
             self.meter.note_wait(now.unix_ms, now.at - since);
             // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
-            if outcome.is_ok() && since < now.at {
+            if is_written && since < now.at {
                 self.pace.note_wait(now.at - since);
             }
             request.answer(to, now, replicas, self);

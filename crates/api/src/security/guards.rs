@@ -50,7 +50,7 @@ passed!(ApiVersionsRequest, TooNew, SaslHandshakeRequest, SaslAuthenticateReques
 
 // These may be granted in part. Their handlers ask the `Rights` about each thing that they name.
 passed!(Produce, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, DeleteRecordsRequest);
-passed!(MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
+passed!(DescribeProducersRequest, MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
 passed!(CreateTopicsRequest, CreatePartitionsRequest, DeleteTopicsRequest);
 passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequest);
 

@@ -76,6 +76,11 @@ impl Rights {
         self.demand(image, operation, ResourceKind::Group, name).ok_or(ErrorCode::GroupAuthorizationFailed)
     }
 
+    pub fn on_transactional_id(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+        let allowed = self.demand(image, operation, ResourceKind::TransactionalId, name);
+        allowed.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)
+    }
+
     /// For an operation that the cluster's ACLs can allow for all topics.
     pub fn on_cluster_or_topic(
         &self,

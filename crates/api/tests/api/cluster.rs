@@ -28,6 +28,8 @@ pub struct Cluster {
     pub asked: VecDeque<(u64, Admin)>,
     pub password_checks: VecDeque<PasswordCheck>,
     pub closed: Vec<ConnectionId>,
+    /// What control planes would have carried.
+    pub inquiries: Vec<replication::Inquiry>,
     /// The clients that have closed their sockets, of which their brokers have not heard.
     pub gone: Vec<ConnectionId>,
     /// How many have been sent as probes.
@@ -96,6 +98,7 @@ impl Cluster {
             password_checks,
             closed,
             gone: Vec::new(),
+            inquiries: Vec::new(),
             first_bytes: 0,
             in_flight,
             links,
@@ -104,6 +107,12 @@ impl Cluster {
         cluster.commit((0..3).map(|id| Record::BrokerRegistered(Box::new(registration(id)))));
         cluster.create(TOPIC, UUID, partitions);
         cluster
+    }
+
+    /// To the newest cluster version, in which every API exists.
+    pub fn upgraded(mut self) -> Self {
+        self.commit([Record::VersionRaised(shoal_base::Versions::SUPPORTED.newest)]);
+        self
     }
 
     pub fn create(&mut self, name: &str, uuid: Uuid, partitions: usize) {
@@ -254,9 +263,9 @@ impl Cluster {
                     Issued::default(),
                 );
             }
+            replication::Output::Inquiry(_, inquiry) => self.inquiries.push(inquiry),
             replication::Output::Ask(_)
             | replication::Output::Suspect(_)
-            | replication::Output::Inquiry(..)
             | replication::Output::Health(_) => {}
             replication::Output::Reverted => panic!("no machine is put back here"),
         }

@@ -74,7 +74,7 @@ fn metadata_for_many_partitions() {
             broker.api.handle_image(
                 cluster.now,
                 &Delta { topics: changed.into(), ..Delta::default() },
-                &broker.replicas,
+                &mut broker.replicas,
             );
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()

@@ -10,6 +10,7 @@ mod groups;
 mod limits;
 mod locked;
 mod login;
+mod markers;
 mod metadata;
 mod nudge;
 mod offsets;

@@ -30,7 +30,7 @@ fn needs(key: ApiKey) -> Vec<Right> {
             vec![]
         }
         K::Produce | K::InitProducerId => vec![(Write, topic)],
-        K::Fetch => vec![(Read, topic)],
+        K::Fetch | K::DescribeProducers => vec![(Read, topic)],
         K::ListOffsets | K::Metadata | K::OffsetForLeaderEpoch | K::DescribeTopicPartitions => {
             vec![(Describe, topic)]
         }
@@ -64,7 +64,7 @@ fn every_version() -> impl Iterator<Item = (ApiKey, i16)> {
 
 /// With a record in the topic, and a group that has committed an offset.
 fn furnished() -> Cluster {
-    let mut cluster = Cluster::locked(1);
+    let mut cluster = Cluster::locked(1).upgraded();
     let (id, name) = (cluster.image.next_topic_id(), shoal_groups::TOPIC.into());
     let partitions = vec![Partition::new([0, 1].map(shoal_base::BrokerId))];
     cluster.commit([
@@ -121,7 +121,7 @@ fn log_ends(cluster: &Cluster) -> i64 {
 
 #[test]
 fn a_user_without_any_right_is_hung_up_on_for_a_huge_request() {
-    let mut cluster = Cluster::locked(1);
+    let mut cluster = Cluster::locked(1).upgraded();
     cluster.commit([Record::AclAdded(allowing("ann", Read, Topic, "other"))]);
     for (user, partitions, is_answered) in
         [("nobody", 1000, true), ("nobody", 20_000, false), ("ann", 20_000, true)]

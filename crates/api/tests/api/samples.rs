@@ -141,6 +141,10 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
         })),
         ApiKey::ListPartitionReassignments => to.visit(ListPartitionReassignmentsRequest::default()),
         ApiKey::DescribeLogDirs => to.visit(DescribeLogDirsRequest::default().with_topics(None)),
+        ApiKey::DescribeProducers => to.visit(of(|it: &mut DescribeProducersRequest| {
+            let asked = add(&mut it.topics);
+            (asked.name, asked.partition_indexes) = (topic(), vec![0]);
+        })),
         ApiKey::DescribeQuorum => to.visit(DescribeQuorumRequest::default()),
         ApiKey::DescribeCluster => to.visit(DescribeClusterRequest::default()),
         ApiKey::Envelope => {

@@ -71,7 +71,7 @@ fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
 
 #[test]
 fn a_client_from_the_future_is_told_our_versions_in_version_zero() {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::new(1).upgraded();
     let client = cluster.connect(0);
     cluster.submit(client, Request::parse(bare_frame(18, 99, b"who knows")).unwrap());
     let response = cluster.receive::<ApiVersionsRequest>(client, 0).unwrap();
@@ -126,7 +126,7 @@ fn survives(cluster: &mut Cluster, frame: Bytes) -> bool {
 
 #[test]
 fn every_version_of_every_api_answers_arbitrary_bodies() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = Cluster::new(2).upgraded();
     let mut state = 1u64;
     let mut below = |bound: usize| {
         state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -152,7 +152,7 @@ fn every_version_of_every_api_answers_arbitrary_bodies() {
 
 #[test]
 fn no_cut_or_changed_byte_of_a_real_request_does_harm() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = Cluster::new(2).upgraded();
     let (write, read) = (produce(&[(0, &small()), (1, &small())]), fetch(&[(0, 0), (1, 0)]));
     for frame in [frame_of(&write, 3), frame_of(&write, 13), frame_of(&read, 4), frame_of(&read, 18)] {
         for at in 0..frame.len() {

@@ -8,6 +8,7 @@ mod deletion;
 mod feeding;
 mod generations;
 mod in_sync;
+mod markers;
 mod matching;
 mod pairs;
 mod progress;

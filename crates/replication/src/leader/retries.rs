@@ -85,6 +85,12 @@ impl Leader {
         cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
     }
 
+    pub(super) fn give_up_doubted_of(&mut self, cx: &mut Context, producer: i64) {
+        let is_its = |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
+        let its = self.doubted.extract_if(.., is_its);
+        cx.notices.extend(its.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+    }
+
     fn judge(&self, cx: &mut Context, batch: &NewBatch, sequence: Sequence) -> Result<Verdict, Refusal> {
         if let Some(original) = cx.log(self.id).originals(sequence).find(|it| has_checksum_of(batch, it)) {
             return Ok(Verdict::Retry(original));

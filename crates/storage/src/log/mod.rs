@@ -239,6 +239,11 @@ impl Log {
         self.state.producers.end_of(producer)
     }
 
+    /// Of each producer that it knows, with the batch's greatest timestamp.
+    pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
+        self.state.producers.last_batches()
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }

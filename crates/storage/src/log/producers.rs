@@ -370,6 +370,14 @@ impl Producers {
         self.known.get(&producer).map(Producer::end_offset)
     }
 
+    pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
+        self.known.iter().filter_map(|(&producer, state)| {
+            let sent @ Sent { epoch, first, stamp, .. } = *state.sent.last()?;
+            let last = sent.next_sequence().wrapping_sub(1) & i32::MAX;
+            Some((Sequence { producer, epoch, first, last }, stamp.max_timestamp()))
+        })
+    }
+
     pub fn knows(&self, producer: i64) -> bool {
         self.known.contains_key(&producer)
     }

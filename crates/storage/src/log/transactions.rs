@@ -63,6 +63,8 @@ pub struct LastMarker {
     pub number: u64,
     pub coordinator_epoch: i32,
     pub timestamp: i64,
+    /// Whether it ended a transaction that had batches in this log.
+    has_closed: bool,
 }
 
 /// What it takes to undo a marker.
@@ -115,10 +117,11 @@ impl Transactions {
         self.last_markers.get(&producer).map_or(0, |last| last.number)
     }
 
-    /// If so, a late copy of its last marker would pass for a new one, and end its next transaction. So a leader first gives it
-    /// another marker.
-    pub fn may_have_forgotten(&self, producer: i64) -> bool {
-        self.has_forgotten && !self.last_markers.contains_key(&producer)
+    /// Whether the log may have had a marker of up to this number, a late copy of which it would now take for a new one. That would
+    /// end the producer's next transaction, so a leader first appends another. A marker that closed nothing may be such a copy.
+    pub fn may_have_forgotten(&self, producer: i64, number: u64) -> bool {
+        let has_closed = self.last_markers.get(&producer).is_some_and(|last| last.has_closed);
+        self.has_forgotten && !has_closed && self.last_number(producer) < number
     }
 
     pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
@@ -130,10 +133,6 @@ impl Transactions {
     /// Whether the marker is of a transaction that has yet to end here.
     pub fn lacks(&self, marker: Marker) -> bool {
         marker.number > self.last_number(marker.producer.id) && !self.fences(marker.producer)
-    }
-
-    pub fn aborted_count(&self) -> usize {
-        self.aborted.len()
     }
 
     /// Roughly the memory that it takes, which is more than its encoding does.
@@ -159,7 +158,7 @@ impl Transactions {
             self.aborted.push_back(Aborted { producer: id, first, marker: offset, epoch, stable });
         }
         let (epoch, timestamp) = (producer.epoch, header.max_timestamp());
-        self.last_markers.insert(id, LastMarker { offset, epoch, number, coordinator_epoch, timestamp });
+        self.last_markers.insert(id, LastMarker { offset, epoch, number, coordinator_epoch, timestamp, has_closed: closed.is_some() });
         if self.last_markers.len() > MOST_LAST_MARKERS.get() + self.open.len() {
             self.forget_oldest_marker();
         }
@@ -181,10 +180,11 @@ impl Transactions {
 
     /// Below the high watermark, a committed transaction whose marker goes is not opened again. It stays committed.
     fn truncate(&mut self, to: Offset) {
-        while let Some(Ending { producer, closed, replaced, .. }) =
+        while let Some(Ending { offset, producer, closed, replaced }) =
             self.endings.pop_back_if(|it| it.offset >= to)
         {
             mark!("storage: a marker is cut off");
+            self.aborted.pop_back_if(|it| it.marker == offset);
             put(&mut self.open, producer, closed);
             put(&mut self.last_markers, producer, replaced);
         }

@@ -19,5 +19,6 @@ mod room;
 mod set_aside;
 mod sharing;
 mod starts;
+mod transactions;
 mod transfers;
 mod twin;

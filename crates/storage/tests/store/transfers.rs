@@ -29,7 +29,7 @@ fn begun() -> (Vec<Batch>, Vec<ReceivedRange>, Rig) {
     (batches, ranges(&mut leader, HELD as Offset), follower)
 }
 
-fn ranges(leader: &mut Rig, mut from: Offset) -> Vec<ReceivedRange> {
+pub fn ranges(leader: &mut Rig, mut from: Offset) -> Vec<ReceivedRange> {
     let next = || {
         let plan = leader.store.plan_range(leader.now, P, from, 500)?;
         leader.store.load_range(P, from..plan.until, plan.expected_bytes)?;

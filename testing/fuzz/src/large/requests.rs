@@ -215,6 +215,10 @@ fn admin(s: &Shape) -> Built {
             let topic = |name| with!(describe_log_dirs_request::DescribableLogDirTopic, topic: name, partitions: indexes());
             request!(s, DescribeLogDirsRequest, topics: Some(s.names(topic)))
         }
+        ApiKey::DescribeProducers => {
+            let topic = |name| with!(describe_producers_request::TopicRequest, name: name, partition_indexes: indexes());
+            request!(s, DescribeProducersRequest, topics: s.names(topic))
+        }
         ApiKey::DescribeQuorum => {
             use describe_quorum_request::*;
             let partition = |index| with!(PartitionData, partition_index: index);

@@ -1,0 +1,94 @@
+//! A partition's side of transactions: what its leader asks their coordinators, and what it does on their word.
+//!
+//! - `permits`: a transaction's first batch waits until the coordinator knows that a marker must follow it here.
+//! - `markers`: each is appended once, however often it comes.
+//! - `overdue`: a transaction that stays open is asked about, so none holds up readers for good.
+
+mod markers;
+mod overdue;
+mod permits;
+mod room;
+
+use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
+use shoal_metadata::{Image, Topic};
+use shoal_replication::Replicas;
+
+pub(crate) use self::markers::Markers;
+use self::overdue::Overdue;
+pub(super) use self::permits::Permits;
+use crate::Api;
+
+pub(crate) struct Participant {
+    pub permits: Permits,
+    pub markers: Markers,
+    overdue: Overdue,
+}
+
+impl Participant {
+    pub fn new(seed: u64) -> Self {
+        // An answer to an earlier run's question must not pass for one to ours.
+        let first_serial = seed >> 2;
+        Self {
+            permits: Permits::new(first_serial),
+            markers: Markers::default(),
+            overdue: Overdue::new(first_serial | 1 << 63),
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.permits.deadline(), self.overdue.deadline()])
+    }
+
+    /// Its log may have transactions that no permit of ours has opened.
+    pub fn watch(&mut self, now: Now, id: PartitionId, replicas: &Replicas) {
+        if replicas.log(id).is_some_and(|log| !log.transactions().open().is_empty()) {
+            self.overdue.watch(now.at, id);
+        }
+    }
+}
+
+impl Api {
+    /// For an `Answer` or a `Mark`.
+    pub(crate) fn handle_transaction_for_partition(
+        &mut self,
+        now: Now,
+        from: BrokerId,
+        message: TransactionMessage,
+        replicas: &mut Replicas,
+    ) {
+        match message {
+            TransactionMessage::Answer { serial, partition, ruling } => {
+                self.participant.overdue.handle_answer(now, serial, &ruling, replicas);
+                self.handle_ruling(now, serial, ruling, replicas);
+                self.participant.watch(now, partition, replicas);
+            }
+            TransactionMessage::Mark { partition, markers } => {
+                self.participant.markers.handle_mark(now, from, partition, &markers, replicas)
+            }
+            TransactionMessage::Ask { .. } | TransactionMessage::Marked { .. } => {}
+        }
+    }
+
+    pub(crate) fn poll_participant(&mut self, now: Now, replicas: &mut Replicas) {
+        self.review_parked(now, replicas);
+        self.participant.overdue.poll(now, replicas);
+    }
+}
+
+fn coordinator_of(producer: ProducerEpoch, image: &Image) -> Option<BrokerId> {
+    let topic = image.topic_named(Topic::OF_TRANSACTIONS)?;
+    image.partition(PartitionId { topic: topic.id, index: producer.home() })?.leader
+}
+
+/// Returns who was asked, if the producer has a coordinator now.
+fn ask(
+    now: Now,
+    serial: u64,
+    (partition, producer): (PartitionId, ProducerEpoch),
+    about: About,
+    replicas: &mut Replicas,
+) -> Option<BrokerId> {
+    let coordinator = coordinator_of(producer, replicas.image())?;
+    replicas.send_transaction(now, coordinator, TransactionMessage::Ask { serial, producer, partition, about });
+    Some(coordinator)
+}

@@ -1,0 +1,184 @@
+//! What a log knows of transactions, against a twin that keeps every batch and works it out afresh.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence};
+use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of};
+use shoal_storage::{AbortedBatches, Log};
+
+use crate::compaction::{compacted, records, table};
+use crate::faults::for_seeds;
+use crate::rig::{LANES, P, Rig, keep_all};
+use crate::transfers::ranges;
+
+const PRODUCERS: i64 = 3;
+
+fn write(rig: &mut Rig, producer: Option<i64>, key: u8, value: Option<u8>) -> Batch {
+    let mut builder = BatchBuilder::default();
+    builder.push(rig.now.unix_ms, Some(&[key]), value.as_ref().map(std::slice::from_ref));
+    let first = rig.log().end() as i32;
+    let mut batch = builder.finish(Codec::None, producer.map(|producer| Sequence { producer, epoch: 0, first, last: first }));
+    if producer.is_some() {
+        batch.set_transactional();
+    }
+    append(rig, batch.place(rig.log().end(), LeaderEpoch(0)))
+}
+
+fn end(rig: &mut Rig, id: i64, commits: bool) -> Batch {
+    let number = rig.log().end() as u64 + 1;
+    let marker = Marker { producer: ProducerEpoch { id, epoch: 0 }, number, commits, coordinator_epoch: 0 };
+    append(rig, marker_batch(marker, rig.now.unix_ms).place(rig.log().end(), LeaderEpoch(0)))
+}
+
+fn append(rig: &mut Rig, batch: Batch) -> Batch {
+    rig.store.append(rig.now, P, batch.clone());
+    batch
+}
+
+/// Every batch that the log was given and has not cut off. Each takes one offset.
+struct Twin(Vec<Batch>);
+
+impl Twin {
+    /// The marker that ends the transaction of the batch here, if there is one before `end`.
+    fn marker_after(&self, at: usize, end: Offset) -> Option<Marker> {
+        let producer = self.0[at].header().transactional_producer();
+        self.0[..end as usize].iter().skip(at).filter_map(|it| marker_of(it)).find(|it| Some(it.producer) == producer)
+    }
+
+    fn last_stable(&self, log: &Log) -> Offset {
+        let is_open = |&at: &usize| self.0[at].header().is_transactional() && self.marker_after(at, log.committed()).is_none();
+        (0..log.committed() as usize).find(is_open).map_or(log.committed(), |at| log.start().max(at as Offset))
+    }
+
+    fn check(&self, rig: &mut Rig) {
+        let batches = rig.read_all(P);
+        let log = rig.log();
+        let stable = log.last_stable();
+        assert_eq!(stable, self.last_stable(log));
+        for id in 0..PRODUCERS {
+            let last = self.0.iter().filter_map(|it| marker_of(it)).rfind(|it| it.producer.id == id);
+            let number = last.map_or(0, |it| it.number);
+            let transactions = log.transactions();
+            assert!(transactions.last_number(id) == number || transactions.may_have_forgotten(id, number));
+        }
+        let is_served = |it: &Batch| {
+            let (header, at) = (it.header(), it.header().base_offset());
+            at < stable && !header.is_control() && !AbortedBatches::of(log.aborted_within(at..at + 1)).contains(header)
+        };
+        let served = records(&Vec::from_iter(batches.into_iter().filter(is_served)));
+        let is_visible = |&at: &usize| {
+            !self.0[at].header().is_control() && self.marker_after(at, log.end()).is_none_or(|it| it.commits)
+        };
+        let visible = (log.start() as usize..stable as usize).filter(is_visible).map(|at| self.0[at].clone());
+        let visible = records(&Vec::from_iter(visible));
+        if log.retention.is_some_and(|it| it.compact) {
+            assert!(served.iter().all(|it| visible.contains(it)), "an aborted record is served");
+            assert_eq!(table(&served), table(&visible));
+        } else {
+            assert_eq!(served, visible);
+        }
+    }
+}
+
+/// A new replica, which gets what has left the leader's memory in ranges if `by_transfer`.
+fn copy_of(leader: &mut Rig, by_transfer: bool) -> Rig {
+    let retention = leader.log().retention.unwrap();
+    // Retention that is switched off keeps both logs as they are.
+    leader.store.open(P, keep_all());
+    let (mut copy, log) = (Rig::new(keep_all()), leader.log());
+    if log.start() > 0 {
+        copy.store.restart_at(P, log.start(), log.producers_before(log.start()));
+    }
+    copy.store.continue_from(P, log.cutoffs(), log.purged(), 0);
+    if by_transfer {
+        copy.store.begin_receiving(copy.now.at, P, 0);
+        for mut range in ranges(leader, copy.log().end()) {
+            range.high_watermark = leader.log().committed();
+            copy.store.receive(P, range, 0);
+        }
+        copy.wait(1);
+        copy.store.adopt_segments(P);
+    }
+    let from = copy.log().end();
+    leader.read_all(P).into_iter().filter(|it| it.header().end_offset() > from).for_each(|it| _ = append(&mut copy, it));
+    copy.store.commit(P, leader.log().committed());
+    copy.store.save_commit(P);
+    copy.settle();
+    leader.store.open(P, retention);
+    let mut copy = copy.after_power_cut(0);
+    copy.lead(P, retention);
+    copy
+}
+
+fn run(retention: Retention) {
+    for_seeds(40, |seed| {
+        let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), Rig::new(retention));
+        let mut twin = Twin(Vec::new());
+        for _ in 0..2500 {
+            let producer = rng.random_range(0..PRODUCERS);
+            match rng.random_range(0..200) {
+                0..20 => {
+                    let (producer, value) = (rng.random_ratio(4, 5).then_some(producer), rng.random_ratio(4, 5).then(|| rng.random()));
+                    twin.0.push(write(&mut rig, producer, rng.random_range(0..10), value));
+                }
+                20..28 => twin.0.push(end(&mut rig, producer, rng.random())),
+                28..34 => rig.store.commit(P, rig.log().end() - rng.random_range(0..4)),
+                34..42 => rig.tick(Duration::from_secs(1)),
+                42 | 43 => rig.store.truncate(P, rng.random_range(rig.log().committed()..=rig.log().end())),
+                44 if !retention.compact => rig.store.raise_start(P, rig.log().committed() - 10),
+                45 => {
+                    rig.settle();
+                    rig = rig.after_power_cut(rng.random());
+                    rig.lead(P, retention);
+                }
+                46 => {
+                    let mut copy = copy_of(&mut rig, rng.random());
+                    // It need not know of a committed transaction that began before its start.
+                    if copy.log().last_stable() == rig.log().last_stable() || rig.log().start() == 0 {
+                        twin.check(&mut copy);
+                    }
+                }
+                47 | 48 => twin.check(&mut rig),
+                49..90 => rig.poll(),
+                90..150 => rig.run_one(LANES[rng.random_range(0..2)]),
+                _ => rig.report_one(),
+            }
+            twin.0.truncate(rig.log().end() as usize);
+        }
+        twin.0.extend((0..PRODUCERS).map(|id| end(&mut rig, id, false)));
+        rig.commit_all();
+        rig.wait(100);
+        twin.check(&mut rig);
+        if retention.compact {
+            let batches = rig.read_all(P);
+            assert_eq!(batches.iter().filter_map(|it| marker_of(it)).count(), PRODUCERS as usize);
+            assert!(records(&batches).len() <= 10 + PRODUCERS as usize);
+            assert_eq!(rig.log().aborted_within(0..Offset::MAX).count(), 0);
+        }
+    });
+}
+
+#[test]
+fn truncation_retention_power_cuts_and_copies_keep_what_is_stable_and_what_was_aborted() {
+    run(keep_all());
+}
+
+#[test]
+fn so_does_compaction_which_leaves_only_last_values_and_last_markers() {
+    run(compacted());
+}
+
+#[test]
+fn a_log_that_forgets_a_last_marker_says_so_and_keeps_those_of_open_transactions() {
+    let mut rig = Rig::new(keep_all());
+    end(&mut rig, 0, true);
+    write(&mut rig, Some(0), 0, Some(0));
+    end(&mut rig, 1, true);
+    assert!(!rig.log().transactions().may_have_forgotten(9999, 1));
+    (2..5000).for_each(|id| _ = end(&mut rig, id, true));
+    let transactions = rig.log().transactions();
+    assert_eq!((transactions.last_markers().len(), transactions.last_number(0)), (4097, 1));
+    assert!(transactions.may_have_forgotten(1, 3));
+}
