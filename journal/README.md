@@ -3,7 +3,7 @@
 One entry for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. An entry says
 what was measured and what is only reasoning. Read [the design](../docs/design.md) first, and then these from the top.
 
-The [bugs](bugs.md) have an index of their own, which says what is fixed and what is not.
+The [bugs](bugs/README.md) have an index of their own, which says what is fixed and what is not.
 
 ## Foundations
 
@@ -122,5 +122,6 @@ The [bugs](bugs.md) have an index of their own, which says what is fixed and wha
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
+- [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

@@ -1,0 +1,28 @@
+"""The record of a run: a folder of files, each with one JSON object a line and one process that writes it."""
+
+import json
+import threading
+import time
+import zlib
+
+TOPIC, PARTITIONS, RACKS = "audit", 12, 3
+KEYED, KEYED_PARTITIONS = "keyed", 3
+FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps
+AGING, AGING_PARTITIONS = [f"aging{number}" for number in range(8)], 6  # the topics whose retention keeps changing
+SHORT_RETENTION, TURN = 10, 5  # seconds: what each of them keeps during its turn, and how long that lasts
+
+
+class Recorder:
+    def __init__(self, folder, name):
+        self.file = open(folder / f"{name}.jsonl", "a", buffering=1)
+        self.lock = threading.Lock()
+
+    def note(self, what, **fields):
+        line = json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+
+def name_of(value):
+    """`writer:number:checksum`, so that a record with one changed byte is another record."""
+    return f"{value.split(b' ', 1)[0].decode(errors='replace')}:{zlib.crc32(value):x}"

@@ -1,0 +1,73 @@
+//! The rule that promises 1 and 2 rest on: any replica that could be elected holds all that clients know of.
+//!
+//! A client would notice a breach only if that very replica were elected next, which takes far more seeds.
+
+use shoal_base::LeaderEpoch;
+use shoal_metadata::ReplicaState;
+use shoal_storage::Generation;
+
+use crate::TopicPartition;
+use crate::promise::broken;
+use crate::world::World;
+
+impl World {
+    pub fn check_trusted_replicas(&self) {
+        let (image, ledger) = (&self.checks.order.newest, &self.checks.ledger);
+        // A reverted run is trusted until somebody notices.
+        for broker in self.brokers().filter(|&it| self.machine(it).reverts_to.is_none()) {
+            let Some(process) = self.process(broker).filter(|it| image.is_current(broker, it.incarnation))
+            else {
+                continue;
+            };
+            for (id, log) in process.data.replicas().logs() {
+                let replica_state =
+                    image.partition(id).and_then(|it| it.replica(broker)).map(|it| it.replica_state);
+                let Some(topic) =
+                    image.topic(id.topic).filter(|_| replica_state == Some(ReplicaState::Trusted))
+                else {
+                    continue;
+                };
+                let partition = TopicPartition { topic: topic.name.as_str().into(), index: id.index as i32 };
+                if ledger.is_closed(&partition) {
+                    continue;
+                }
+                if log.generation() != Generation::First && !self.checks.may_have_lost {
+                    broken!(
+                        Durability,
+                        "nothing was given up, but {partition} is {:?} on broker {broker}",
+                        log.generation()
+                    );
+                }
+                let (has, needs) = (log.end(), ledger.end(&partition));
+                if has < needs {
+                    broken!(
+                        Durability,
+                        "broker {broker} is trusted with {partition} up to {has}, but clients know of {needs}"
+                    );
+                }
+                let pinned = image.election_history(id).and_then(|it| it.pin).map_or(0, |(_, end)| end);
+                let sure = process.data.replicas().paired(id).map(|end| end.max(log.committed()).max(pinned));
+                if let Some(sure) = sure.filter(|&sure| sure < needs) {
+                    broken!(
+                        Durability,
+                        "left alone, broker {broker} could serve {partition} up to {sure}, but clients know of {needs}"
+                    );
+                }
+                if let Some((offset, epoch)) =
+                    ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
+                    && !agrees(log.epoch_at(offset), epoch, ledger.was_ever_compacted(&partition))
+                {
+                    broken!(
+                        Offsets,
+                        "broker {broker} is trusted with {partition}, but its offset {offset} is not of epoch {epoch}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// A replica that was sent a compacted log counts each gap as part of the next batch's epoch.
+fn agrees(held: Option<LeaderEpoch>, read: LeaderEpoch, is_compacted: bool) -> bool {
+    if is_compacted { held >= Some(read) } else { held == Some(read) }
+}
