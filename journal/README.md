@@ -15,7 +15,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 ## The path of a write
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
-- [one-round](one-round.md): a write can take one sync and one round trip, what stands in for the second, and why that is off by default.
+- [one-round](one-round.md): a write can take one sync and one round trip, but must then destroy an acknowledged record unseen or raise false alarms, so it was built and removed.
 - [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.

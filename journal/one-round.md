@@ -4,9 +4,44 @@
 That doubled its wait. A review of `cfeff3c` showed that the proof given there is wrong for a replica that is still running, and gave eleven rules for one round. It could not close one loss, in which two old disks
 outvote an absent one. Such disks [no longer do so by themselves](check-of-absent-replicas.md).
 
-**The decision.** One round is `one.round.acks.enable`, and **off by default.** It was built to be the default, and was from `e87c2677` on. But no loss that two rounds had closed may come back under the defaults, and
-[one does](bugs/reverted-leader-cuts-the-last-writes.md): a script loses a record with one round that it keeps with two. The defaults keep [progress by link](progress-by-link.md) for the first round. Their second still
-takes a message, an answer and a `Commit` for each batch, and is the next thing to make cheap.
+**The decision.** Every write takes two rounds. One round was built, and was the default from `e87c2677` on. It then became the setting `one.round.acks.enable`, since
+[a loss came back](bugs/reverted-leader-cuts-the-last-writes.md). A setting fixes no loss, and that one cannot be closed, so it was removed. **`cf7ea9e8` has all of it,** with its models, its scripts and the proof.
+The sections after the next describe that commit. [Progress by link](progress-by-link.md) stays.
+
+## Why it was removed
+
+Leader A has synced record r, and crashes before its next sync.
+
+| | The loss | The ordinary crash |
+|---|---|---|
+| A's in-sync followers | confirmed r, which was acknowledged. Their machines are then put back with their memory. One is enough if the third copy is behind. | never got r. Nothing else fails. |
+| Then | B is elected, A is dropped, and B and C commit another record at that offset. A returns. | The same. |
+| With one round, A's high watermark and end are | 1, 2 | 1, 2 |
+| and it | **destroys r, with no file and no alarm** | cuts r |
+| With two rounds they are | 2, 2 | 1, 2 |
+| and it | sets r aside, with an alarm | cuts r |
+
+With one round A syncs while r is still on its way, so its disk cannot depend on whether r arrived. The followers are in the same state in both histories by the choice of the snapshot. So any rule does the same in both:
+it calls a loss healthy, or it raises an alarm after one ordinary crash. Two rounds tell them apart, so this is no limit of brokers as such. It is [last-second-cut-without-alarm](bugs/last-second-cut-without-alarm.md) come back, with no operator involved.
+`tests/twins.rs` of the simulator, at `cf7ea9e8`, runs all eight cases. The four with two rounds are now in `last_writes.rs`.
+
+Two fresh seeds showed [the same kind without any revert](bugs/three-seeds-lose-records.md). One round asked the metadata when to doubt a cut, and the metadata was what had gone back. Two rounds need only the log's own disk.
+
+| Way out, by reasoning | Why it is none |
+|---|---|
+| A new leader fetches the tail of every in-sync holder that is up, whether or not that could lead | It closes the script of the open bug, and was our first plan. But here A was rightly dropped before it returned. |
+| Keep every such tail in a file, with an event | Nothing is then destroyed. But every leader that loses its network just before its power leaves such files, so nobody could heed the event, and the cluster is called healthy. A full disk has no room for them. |
+| Peers or the controller remember what a machine has confirmed | They do, and find nearly every revert: our first script was found out by a witness after 0.3 s. But only A hears of r's confirmation, and only in its memory. |
+| The machine's memo keeps the high watermark | It does not outlast a power cut. |
+| A generation id from the hypervisor | Not every way of putting a process back changes one, and it does nothing for metadata that goes back. |
+| Take one round only with three in sync | Two reverts then take the place of one. And a rack's loss, which matters most, would take two rounds. |
+| A syncs only once its followers have *received* r, which still takes one round trip and one sync | A's disk then tells the histories apart. But a follower's cannot, so they come back with a follower as the holder. And a lone replica needs word of A's sync, which would come a round trip later. |
+| Only the leader syncs the high watermark | Likewise, and it saves no sync. |
+
+**Our wrong guess** was that the loss lay in *who may lead*, so that better elections would close it. Each of five rules did close one script. It lies in what one disk can know.
+
+The removal took out about 2,000 lines. It also showed a fault of the defaults: a leader's own sync woke no partition, since with one round a follower's confirmation always came later. With two it need not,
+and a write whose leader synced last then waited up to 25 ms for the next review. `a_write_waits_for_two_syncs_on_every_disk_and_for_no_timer` holds that now.
 
 ## What the second round does, and what stands in for it
 

@@ -918,3 +918,15 @@ system learns to survive something, look at every test that relies on that thing
 
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
+
+## After one round was removed
+
+[One round is gone](one-round.md#why-it-was-removed), and so are the runs that turned it on. No run under the defaults has changed.
+
+| Tests | Now |
+|---|---|
+| The second run of each script that ran in both modes; the models of pairs and waivers; nine planted bugs | Deleted with the code that they tested. |
+| Six scripts of `last_writes.rs` about pins, making way, and a copy that wins though out of sync | Deleted likewise. `own_word.rs`, `histories.rs` and `replicas.rs` have those faults with two rounds. |
+| The others there | They run with two rounds. A restarted lone replica must now serve the last write at once, and an alarm must call it committed. |
+| The two expected failures | Both stories must hold. |
+| `storm/pairs` | It allows no alarm, where it allowed an uncertain one. |

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (295)
+## Fixed (298)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -28,9 +28,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
-  [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
-  [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
+  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md),
+  [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
+  [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
+  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](successor-forgets-the-blackout.md),
   [survivor-is-not-asked](survivor-is-not-asked.md), [timestamps-stand-still](timestamps-stand-still.md),
   [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](twin-unseats-live-broker.md),
@@ -60,8 +61,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md),
   [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md),
   [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
-  [unawaited-write-dropped](unawaited-write-dropped.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
-  [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
+  [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
   [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
@@ -110,7 +111,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
-  [move-ends-below-minimum](move-ends-below-minimum.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [never-catches-up](never-catches-up.md),
+  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
+  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [never-catches-up](never-catches-up.md),
   [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md),
@@ -154,15 +156,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (12)
+## There was no time for these (9)
 
-- **Lost data:** [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [three-seeds-lose-records](three-seeds-lose-records.md).
-- **Wrong answers:** [uncertain-alarm-is-false](uncertain-alarm-is-false.md).
+- **Lost data:** [three-seeds-lose-records](three-seeds-lose-records.md).
 - **Crashes and hangs:** [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [locked-status-after-blackout](locked-status-after-blackout.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [other-clients-wait](other-clients-wait.md).
+  [locked-status-after-blackout](locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [other-clients-wait](other-clients-wait.md).
 
 ## Limits that no broker can lift (9)
 

@@ -14,5 +14,3 @@ the others never got.
 sync holds no acknowledged record, unless its own disk went back as well.
 
 `a_record_that_two_old_disks_have_outvoted_is_set_aside` in `crates/sim/tests/scripts/blank_disks.rs` used to assert that there is no alarm when the power fails at once, and now demands one.
-
-**Since then.** With [one round](../one-round.md) the alarm is raised for records that *may* have been acknowledged. That is bearable now, since no election does without a broker unless an operator says so.

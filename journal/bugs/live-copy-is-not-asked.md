@@ -31,5 +31,3 @@ An election must know whom to wait for, and a timer would only have guessed. So 
 The lineage has a new encoding, and there is a new request. Older lineages are read, and their brokers report at their first start.
 
 Once the log is gone, it is no evidence. Two old disks can then win [as far as that is still possible at all](two-old-disks-outvote.md).
-
-**Since then.** With [one round](../one-round.md) such a copy may not know that its last writes are committed. It then wins the election itself.

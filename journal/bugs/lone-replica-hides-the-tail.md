@@ -26,4 +26,4 @@ An independent check killed the leader of two copies under load, or both and for
 
 Records that were committed and not yet acknowledged can be read at the leader. A successor that is left alone may hide those, and gives no latest offset while it has such a tail.
 
-**Since then.** The proof above is wrong for a replica that is still running: it need only learn that its *leader* has synced, and can while it syncs itself. [One round](../one-round.md) can replace this rule, but is off by default.
+**Since then.** The proof above is wrong for a replica that is still running: it need only learn that its *leader* has synced, and can while it syncs itself. [One round](../one-round.md) was built on that, and removed: it serves the tail, but cannot raise an exact alarm.

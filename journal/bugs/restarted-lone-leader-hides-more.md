@@ -10,5 +10,3 @@ It is now [synced on every in-sync replica before the acknowledgement](lone-repl
 `replicas::a_replica_that_leads_alone_after_a_restart_serves_the_last_write` was expected to fail, and did until this fix.
 
 If such a leader also holds records that nobody acknowledged, it serves all before them, and refuses its latest offset with a retriable error until a second replica is back.
-
-**Since then.** With [one round](../one-round.md) a forced leader serves its whole log. Any other that has restarted and is alone cannot tell of the last 30 ms, and answers for those with a retriable error.

@@ -1,8 +1,8 @@
 //! Changes to single in-sync sets: a leader vouches for its followers, or a replica doubts itself.
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, PartitionId, Sender, mark};
-use shoal_metadata::{Image, InSyncProposal, Partition, Pin, Purpose, ReplicaState};
+use shoal_base::{BrokerId, PartitionId, Sender};
+use shoal_metadata::{Image, InSyncProposal, Partition, ReplicaState};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -12,23 +12,7 @@ use crate::{disks, words};
 pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
     let mut after = before.clone();
-    let is_sound = is_sound(draft.image(), &before, leader.id, proposal);
-    if is_sound && let Purpose::Pin(pin) = proposal.purpose {
-        fall_back_on_pair(draft, &mut after, proposal, pin);
-    } else if is_sound && proposal.purpose == Purpose::MakeWay {
-        for replica in
-            after.replicas.iter_mut().filter(|it| it.broker != leader.id && proposal.names(it.broker))
-        {
-            mark!("controller: a leader makes way for a follower that holds more");
-            if replica.replica_state != ReplicaState::Trusted {
-                // No leader has spared the log on which its pair rests.
-                draft.edit_election_history(proposal.partition, |it| {
-                    it.pairs_from = Some(before.epoch.next())
-                });
-            }
-            (replica.replica_state, after.leader) = (ReplicaState::Trusted, Some(replica.broker));
-        }
-    } else if is_sound {
+    if is_sound(draft.image(), &before, leader.id, proposal) {
         for replica in &mut after.replicas {
             let vouched = proposal.names(replica.broker);
             replica.replica_state = if vouched { ReplicaState::Trusted } else { ReplicaState::Behind };
@@ -45,23 +29,6 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     draft.change(proposal.partition, &before, after);
 }
 
-/// Only the two that have synced the pinned records stay in sync, so whoever leads next holds them. The leader of an epoch
-/// in between may lack them and yet have a later stamp, so it must not be taken back before the other has caught up.
-fn fall_back_on_pair(draft: &mut Draft, partition: &mut Partition, proposal: &InSyncProposal, pin: Pin) {
-    mark!("controller: a lone leader's records are pinned");
-    let (leader, epoch) = (partition.leader, partition.epoch);
-    for replica in partition.replicas.iter_mut().filter(|it| Some(it.broker) != leader) {
-        replica.replica_state = match replica.replica_state {
-            _ if !proposal.names(replica.broker) => ReplicaState::Behind,
-            ReplicaState::Trusted if pin.paired_in.next() == epoch => ReplicaState::Trusted,
-            _ => ReplicaState::Suspect,
-        };
-    }
-    draft.edit_election_history(proposal.partition, |election_history| {
-        election_history.pin = Some((epoch, pin.end))
-    });
-}
-
 /// The partition, unless the proposal is out of date.
 pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) -> Option<&'a Partition> {
     let partition = image.partition(proposal.partition)?;
@@ -70,15 +37,13 @@ pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) 
     (is_its_leader && partition.version == proposal.version).then_some(partition)
 }
 
-/// The members are enough and hold all that was committed, so any other replica can be spared.
+/// The members are enough, live, and about to be trusted, so any other replica can be spared.
 fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &InSyncProposal) -> bool {
     let distinct = partition.brokers().filter(|&broker| proposal.names(broker)).count();
     distinct == proposal.members.len()
         && distinct >= partition.lowest_min_isr()
         && proposal.names(leader)
-        && proposal.members.iter().all(|&(id, run)| {
-            (image.is_live(id) || matches!(proposal.purpose, Purpose::Pin(_))) && image.is_current(id, run)
-        })
+        && proposal.members.iter().all(|&(id, run)| image.is_live(id) && image.is_current(id, run))
 }
 
 /// The version that each copy's last report of damage has led to. A copy reports only while it takes itself for trusted, so
@@ -123,9 +88,6 @@ pub fn distrust(
         // Also when nothing else differs: a new epoch voids what the copy has acknowledged or reported.
         after.epoch = before.epoch.next();
         tally.add(draft.change(id, &before, after));
-        draft.edit_election_history(id, |election_history| {
-            election_history.pairs_from = Some(before.epoch.next())
-        });
         versions.extend(draft.image().partition(id).map(|it| ((id, broker), it.version)));
     }
     if !news.is_empty() {

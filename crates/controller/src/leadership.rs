@@ -53,15 +53,12 @@ pub fn successor(
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }
 
-/// The leader stays, and may then cut records that a follower takes to be on a second disk.
+/// The leader stays, and nothing else changes.
 pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, LeaderEpoch)]) {
     for &(id, epoch) in led {
         let current = draft.image().partition(id).filter(|it| it.leader == Some(leader) && it.epoch == epoch);
         if let Some(before) = current.cloned() {
             draft.change(id, &before, Partition { epoch: epoch.next(), ..before.clone() });
-            draft.edit_election_history(id, |election_history| {
-                election_history.pairs_from = Some(epoch.next())
-            });
         }
     }
 }

@@ -24,11 +24,10 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
             0 | 1 => String::new(),
             new => format!(" and {}", words::count(new as usize - 1, "more file")),
         };
-        let records = match name.ends_with(".uncertain") {
-            true => "records that the leader lacks and that may have been acknowledged",
-            false => "committed records that the cluster may have lost",
-        };
-        draft.raise_loss(format!("broker {broker} held {records}, and set them aside in logs/{name}{more}"));
+        draft.raise_loss(format!(
+            "broker {broker} held committed records that the cluster may have lost, and set them aside in \
+             logs/{name}{more}"
+        ));
     }
     if files.unconfirmed_files > before.unconfirmed_files {
         let new = words::count((files.unconfirmed_files - before.unconfirmed_files) as usize, "file");

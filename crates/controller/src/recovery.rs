@@ -7,9 +7,8 @@
 //! A member that is [gone](crate::absentees) is not waited for, as long as another has a disk that nothing speaks
 //! against. If all are blank or have gone back, even a single copy, the election waits for a disk or for an override.
 //!
-//! Replicas that are out of sync or have been removed are heard too: nobody wins who lacks what one of them knows to be
-//! committed. The former are waited for like members, and the latter only while they serve. Nobody knows that of the last
-//! writes, so a replica that is out of sync leads in the winner's place if it reaches further.
+//! Replicas that are out of sync or have been removed cannot win, but they are heard: nobody wins who lacks what one of them
+//! knows to be committed. The former are waited for like members, and the latter only while they serve.
 //!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
@@ -70,16 +69,10 @@ impl Reports {
             absentees::give_up_overdue(draft, &before, self.waited(draft, id));
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
-            let is_in_doubt = self.is_in_doubt(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
             let epoch = self.crown(draft, id, &before, before.clone(), winner);
-            if is_in_doubt {
-                let winner = (report.stamp, report.end.max(0));
-                draft.edit_election_history(id, |election_history| {
-                    election_history.add_election_without(epoch, winner)
-                });
-            } else if !unheard.is_empty() {
+            if !unheard.is_empty() {
                 draft.edit_election_history(id, |election_history| {
                     election_history.add_election(epoch, report.end.max(0))
                 });
@@ -168,40 +161,22 @@ impl Reports {
         replicas.map(|replica| replica.broker).chain(image.strays(id).map(|(broker, _)| broker)).collect()
     }
 
-    /// Whether one of those may hold acknowledged records that the winner lacks, should the others have gone back.
-    fn is_in_doubt(&self, image: &Image, id: PartitionId, partition: &Partition, winner: &LogReport) -> bool {
-        let is_covered = |broker| {
-            let report = self.of(image, id, broker).filter(|it| !it.is_blank() && winner.covers(it));
-            report.is_some() && partition.replica(broker).is_none_or(|it| it.missing_disk.is_none())
-        };
-        !partition
-            .replicas
-            .iter()
-            .any(|it| it.replica_state == ReplicaState::Trusted && is_covered(it.broker))
-            && !self.unheard(image, id, partition, winner).into_iter().all(is_covered)
-    }
-
     /// Whether the replica has reported a copy that is not blank, and that reaches no further than the winner's.
     fn is_witness(&self, image: &Image, id: PartitionId, replica: &Replica, winner: &LogReport) -> bool {
         let report = self.of(image, id, replica.broker).filter(|report| report.reach() <= winner.reach());
         report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
     }
 
-    /// Whether the metadata or any copy knows of committed records beyond this log's end. Those that an earlier election
+    /// Whether some copy, in sync or not, knows of committed records beyond this log's end. Those that an earlier election
     /// gave up do not count, and a high watermark that is no more than its log's start shows nothing.
     fn is_contradicted(&self, image: &Image, id: PartitionId, winner: &LogReport) -> bool {
-        let pinned = image
-            .election_history(id)
-            .and_then(|election_history| election_history.pin)
-            .map_or(0, |(_, end)| end);
-        pinned > winner.end.max(winner.committed)
-            || self.current(image, id).map(|heard| heard.report).any(|other| {
-                let given_up = image
-                    .election_history(id)
-                    .and_then(|election_history| election_history.given_up_from(other.stamp));
-                let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
-                committed > other.start && committed > winner.end.max(winner.committed)
-            })
+        self.current(image, id).map(|heard| heard.report).any(|other| {
+            let given_up = image
+                .election_history(id)
+                .and_then(|election_history| election_history.given_up_from(other.stamp));
+            let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
+            committed > other.start && committed > winner.end.max(winner.committed)
+        })
     }
 
     /// For how long this controller has been holding the election.
@@ -276,8 +251,7 @@ impl Reports {
         let holds_all = |it: &Replica| it.replica_state == ReplicaState::Trusted && !yields(it);
         let have_all_restarted = !members().filter_map(report).any(|it| it.was_trusted);
         let is_awaited = |it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it);
-        let has_trusted = members().any(|member| holds_all(member) && is_covered(member));
-        let wins = if has_trusted {
+        let wins = if members().any(|member| holds_all(member) && is_covered(member)) {
             true
         } else if have_all_restarted && partition.holders().any(is_awaited) {
             mark!("controller: restarted replicas wait for one that is down", if !image.awaited_by(partition).is_empty());
@@ -292,33 +266,7 @@ impl Reports {
                 && members().any(|member| is_covered(member) && is_evidence(member))
         };
         mark!("controller: an election does without a broker that is gone", if wins && partition.in_sync().any(|it| image.is_gone(it)));
-        match self.outranking_outsider(image, id, partition, &furthest).filter(|_| wins && !has_trusted) {
-            Some(outsider) => Some(outsider).filter(|&(broker, _)| image.is_live(broker) && allowed(broker)),
-            None => wins.then_some((winner, furthest)),
-        }
-    }
-
-    /// A log that reaches further than one with all committed records has them too. That is not so of records that were
-    /// pinned since its stamp, and its own may have been given up.
-    fn outranking_outsider(
-        &self,
-        image: &Image,
-        id: PartitionId,
-        partition: &Partition,
-        winner: &LogReport,
-    ) -> Option<(BrokerId, LogReport)> {
-        let is_current = |stamp| {
-            image
-                .election_history(id)
-                .is_none_or(|it| stamp >= it.pin.map(|(epoch, _)| epoch) && it.given_up_from(stamp).is_none())
-        };
-        let outsiders = partition.replicas.iter().filter(|it| !it.is_in_sync() && !image.is_gone(it.broker));
-        let reports = outsiders.filter_map(|it| Some((it.broker, self.of(image, id, it.broker)?)));
-        let rivals =
-            reports.filter(|(_, it)| it.stamp.is_some() && !winner.covers(it) && is_current(it.stamp));
-        let best = rivals.max_by_key(|(_, report)| report.reach());
-        mark!("controller: a replica that is out of sync outranks the members", if best.is_some());
-        best
+        wins.then_some((winner, furthest))
     }
 }
 

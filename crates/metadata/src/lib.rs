@@ -56,8 +56,8 @@ pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
-    Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, Pin, Purpose, QuorumStatus,
-    Reach, Refusal, RefusalKind, Reply, Request, VoterStatus,
+    Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Reach, Refusal,
+    RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};

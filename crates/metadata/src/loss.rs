@@ -50,9 +50,8 @@ impl Losses {
 /// The files of records that one broker has set aside in its logs folder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetAside {
-    /// Their records were committed, or may have been.
     pub committed_files: u32,
-    /// Nothing says that theirs were.
+    /// Their records lay above the high watermark that the broker knew of.
     pub unconfirmed_files: u32,
     /// The name of the last file of committed records. A new name raises an alarm, unless its number is lower.
     pub newest_committed: Option<String>,

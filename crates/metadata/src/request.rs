@@ -57,8 +57,7 @@ pub enum Request {
         is_failing: bool,
     },
     ReportRefusals(Refusals),
-    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed,
-    /// from its own log or from a follower's.
+    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
     ReportUnreadable {
         found: Unreadable,
@@ -122,24 +121,6 @@ pub struct InSyncProposal {
     pub version: u32,
     /// The leader is among them.
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
-    pub purpose: Purpose,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Purpose {
-    /// The members are to be trusted, and the others dropped.
-    Vouch,
-    Pin(Pin),
-    /// The other member is to lead. It holds all that was committed, and more that may have been acknowledged.
-    MakeWay,
-}
-
-/// A leader that is left alone vouches for nobody. The other member that it proposes led an earlier epoch, and said then that
-/// it had synced the log this far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pin {
-    pub paired_in: LeaderEpoch,
-    pub end: Offset,
 }
 
 impl InSyncProposal {
@@ -155,8 +136,7 @@ impl InSyncProposal {
         };
         let trusted =
             partition.replicas.iter().filter(|replica| replica.replica_state == ReplicaState::Trusted);
-        self.purpose == Purpose::Vouch
-            && partition.in_sync().all(|member| self.names(member))
+        partition.in_sync().all(|member| self.names(member))
             && trusted.count() >= topic.config.min_in_sync_of(partition)
     }
 }

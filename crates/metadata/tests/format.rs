@@ -157,7 +157,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: feb9b68e
+        kind 17: f2d7e208
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -185,7 +185,7 @@ fn records_and_images_keep_their_bytes() {
         kind 42: 53619dd2
         kind 43: bfb8d345
         kind 44: 73d29f0a
-        image: 4b9b5eef
+        image: d843ed7c
     "#]]
     .assert_eq(&checksums);
 }

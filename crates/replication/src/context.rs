@@ -66,13 +66,12 @@ pub enum Copying {
 
 /// Something that may be said only once the disk has confirmed it. The session may have ended by then.
 pub enum AfterSync {
-    LeaderHolds(PartitionId, LeaderEpoch),
+    LeaderHolds(PartitionId, LeaderEpoch, Offset),
     LeaderDeleted(PartitionId, LeaderEpoch, Offset),
     LeaderPromised(PartitionId, LeaderEpoch, Offset),
     FollowerPromised(BrokerId, Session, Offset),
     LeaderSaved(PartitionId, LeaderEpoch, Offset),
     FollowerSaved(BrokerId, Session, Offset),
-    FollowerWaived(BrokerId, Session),
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
     Probed(LinkId),

@@ -1,14 +1,12 @@
 //! A replica that copies its leader's log.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, Sender, mark};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
 use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
-use crate::link::confirmations::{Pairing, Point};
-use crate::message::{Compaction, FromFollower, FromLeader, LastWrites, Message, Position, Session};
-use crate::pair::Pair;
+use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
 use crate::replacing::become_outdated;
 use crate::safekeeping::{delete_before, may_cut, note_match};
 
@@ -21,9 +19,6 @@ pub struct Follower {
     showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
     saved: Option<Offset>,
-    /// Or else acknowledgements do not wait for that.
-    waives: bool,
-    pub pair: Option<Pair>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -41,13 +36,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(
-        cx: &mut Context,
-        partition: PartitionId,
-        epoch: LeaderEpoch,
-        leader: BrokerId,
-        pair: Option<Pair>,
-    ) -> Self {
+    pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
         let session = Session { partition, epoch, attempt: 0 };
         let mut follower = Self {
             leader,
@@ -55,8 +44,6 @@ impl Follower {
             epoch_start: None,
             showing_from: None,
             saved: None,
-            waives: false,
-            pair,
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
@@ -91,13 +78,6 @@ impl Follower {
     pub fn review_damage(&mut self, cx: &mut Context) {
         let id = self.session.partition;
         if (self.was_damaged, self.was_outdated) != (cx.may_need_repairing(id), cx.log(id).is_outdated()) {
-            self.open_session(cx);
-        }
-    }
-
-    /// A waiver holds for a session.
-    pub fn review_waiver(&mut self, cx: &mut Context) {
-        if self.has_begun() && self.waives != cx.waives(self.session.partition) {
             self.open_session(cx);
         }
     }
@@ -162,14 +142,6 @@ impl Follower {
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
             promised: log.promised(),
-            last_reign_began: log.last_reign_began(),
-            last_writes: match self.pair {
-                Some(pair) if pair.matters_to(log) => log
-                    .reign_at(pair.end - 1)
-                    .map_or(LastWrites::Unknown, |last| LastWrites::Within(pair, last)),
-                None if log.acknowledged_within() > committed => LastWrites::Unknown,
-                _ => LastWrites::NotAcknowledged,
-            },
         }
     }
 
@@ -184,17 +156,12 @@ impl Follower {
                 true
             }
             FromLeader::Basis(source) => return cx.store.rest_on(id, *source),
-            FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before } => {
+            FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before } => {
                 cx.store.expect(id, history);
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
-                self.waives = cx.note_waiver(id, epoch_start.max(high_watermark));
-                self.save_commit(cx);
-                if self.waives {
-                    cx.after_sync(AfterSync::FollowerWaived(self.leader, self.session));
-                }
-                return;
+                return self.save_commit(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::Readable(high_watermark) if self.has_begun() => {
@@ -210,9 +177,7 @@ impl Follower {
                 self.showing_from = Some(from);
                 return self.show(cx);
             }
-            FromLeader::Diverged { history, set_aside } => {
-                cut_back(cx, id, cx.log(id).parting_from(&history), set_aside)
-            }
+            FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
                 // Skipping an uncommitted tail stands for copying and deleting it, which would have left the stamp.
@@ -224,9 +189,6 @@ impl Follower {
             }
             FromLeader::Discard => discard_damage(cx, id),
         };
-        let log = cx.log(id);
-        self.pair =
-            self.pair.filter(|_| log.stamp().is_some()).map(|it| Pair { end: it.end.min(log.end()), ..it });
         match is_done {
             true => self.open_session(cx),
             false => (self.epoch_start, self.is_setting_aside) = (None, true),
@@ -252,12 +214,9 @@ impl Follower {
             return Ok(());
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
-        let is_saved = self.waives && high_watermark <= log.end();
         cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
-        if !is_saved {
-            self.commit(cx, high_watermark);
-        }
+        self.commit(cx, high_watermark);
         Ok(())
     }
 
@@ -330,7 +289,7 @@ impl Follower {
 
     fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.store.save_commit(self.session.partition);
-        if !self.waives && self.saved.replace(saved) != Some(saved) {
+        if self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
     }
@@ -350,23 +309,11 @@ impl Follower {
         }
         true
     }
-
-    /// Our disk has the point.
-    pub fn pair_with(&mut self, leader: Sender, Point { session, end }: Point, is_on_both: bool) -> Pairing {
-        if !(self.is_in(leader.id, session) && self.has_begun()) {
-            return Pairing::Declined;
-        } else if self.waives && !is_on_both {
-            return Pairing::Waits;
-        }
-        let pair = Pair { epoch: session.epoch, end, with: leader.id, run: leader.incarnation };
-        self.pair = is_on_both.then_some(pair);
-        Pairing::Confirmed
-    }
 }
 
 /// Returns `false` if records must first be set aside.
-fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting, set_aside: Option<Certainty>) -> bool {
-    if !may_cut(cx, id, parting, set_aside) {
+fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
+    if !may_cut(cx, id, parting) {
         return false;
     }
     mark!("replication: a follower cuts back its log");

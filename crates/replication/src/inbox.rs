@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 
 use crate::Replicas;
 use crate::context::AfterSync;
-use crate::link::confirmations::Point;
 use crate::link::{BadFrame, FrameReader, LinkId};
 use crate::message::{FromFollower, Message, Session};
 use crate::role::Role;
@@ -125,17 +124,9 @@ impl Replicas {
                     batch_bytes += 1;
                     let is_level = matches!(self.roles.get(&session.partition),
                         Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
-                    cx.links
-                        .peer(from)
-                        .into_iter()
-                        .for_each(|it| it.owe(is_level.then_some(Point { session, end })));
+                    cx.links.peer(from).into_iter().for_each(|it| it.owe(is_level.then_some(session)));
                 }
-                Message::Synced(count) => {
-                    batch_bytes += 1;
-                    let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
-                    link.into_iter().for_each(|link| link.owed.theirs = count);
-                }
-                Message::Confirmed { synced, paired } => self.handle_confirmed(from, synced, paired)?,
+                Message::Confirmed(count) => self.handle_confirmed(from, count)?,
                 Message::Declined(number) => {
                     let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
                     link.map_or(Ok(()), |link| link.awaited.decline(number))?
@@ -149,13 +140,7 @@ impl Replicas {
                         follower.tell_readers_of_commit(cx);
                     }
                 }
-                Message::ToLeader(session, said) => {
-                    if let FromFollower::Waived = said {
-                        let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
-                        link.into_iter().for_each(|link| link.awaited.has_waivers = true);
-                    }
-                    self.pass_to_leader(from, session, said)
-                }
+                Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
                 Message::AnyNews { round, index } => self.answer_question(from, round, index),
                 Message::News(news) => self.handle_news(from, news),
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
@@ -217,7 +202,7 @@ impl Replicas {
                 }
             };
             if let Some(peer) = self.cx.links.peer(from).filter(|_| is_point) {
-                peer.owe(is_level.then_some(Point { session, end }));
+                peer.owe(is_level.then_some(session));
             }
         }
         self.appends = appends;

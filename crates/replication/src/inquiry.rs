@@ -46,8 +46,6 @@ pub struct Answer {
 
 pub(crate) struct Stray {
     since: Moment,
-    /// How much of its [pair](crate::pair) may be acknowledged, if that leader has led until the removal and has stayed. Otherwise zero.
-    pub paired: Offset,
     /// Known once its last committed batch has been read.
     question: Option<Question>,
 }
@@ -62,7 +60,7 @@ pub(crate) struct Inquiries {
 
 impl Stray {
     pub fn since(since: Moment) -> Self {
-        Self { since, paired: 0, question: None }
+        Self { since, question: None }
     }
 }
 
@@ -112,8 +110,7 @@ impl Replicas {
     fn question_about(&mut self, id: PartitionId) -> Option<Question> {
         let (cx, stray) = (&mut self.cx, self.removed_at.get_mut(&id)?);
         if stray.question.is_none() {
-            let (last, committed) =
-                (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed().max(stray.paired));
+            let (last, committed) = (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed());
             let last_committed =
                 Fingerprints::read(cx, id, committed - 1)?.first_in(committed - 1..committed);
             stray.question = Some(Question { last, last_committed });
@@ -148,7 +145,7 @@ impl Replicas {
         let parting = log.parting_from(&answer.history);
         mark!("replication: a removed log has records that the leader lacks", if parting.earliest < log.end());
         if parting.earliest.min(log.committed()) <= answer.confirmed
-            && may_remove(&mut self.cx, id, parting, answer.has_other_batch, self.removed_at[&id].paired)
+            && may_remove(&mut self.cx, id, parting, answer.has_other_batch)
         {
             self.cx.store.remove(id);
             self.removed_at.remove(&id);

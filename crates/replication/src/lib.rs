@@ -2,8 +2,8 @@
 //!
 //! The metadata log names each partition's leader and in-sync set; this crate acts on it. A follower opens
 //! a session with its leader, the two find where their logs agree, and from then on the leader pushes. A
-//! write is acknowledged once every in-sync replica has synced it in the leader's own epoch, and knows that the
-//! leader has. A deposed leader therefore acknowledges nothing: its successor is in that set, and refuses it.
+//! write is acknowledged once every in-sync replica has synced it in the leader's own epoch, and then that it is
+//! committed. A deposed leader therefore acknowledges nothing: its successor is in that set, and refuses it.
 //!
 //! All partitions that two brokers share travel on one link, and a partition with nothing outstanding
 //! costs no timer and no byte. No rule that protects data reads the time. Timers only decide when to stop
@@ -30,7 +30,6 @@ mod link;
 mod message;
 mod notice;
 mod owed_compactions;
-mod pair;
 mod peer_health;
 mod read;
 mod replacing;

@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Certainty, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
+use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
 
 use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;
-use crate::pair::Pair;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -27,13 +26,8 @@ pub enum Message {
     },
     /// [Confirm](crate::link::confirmations) your log this far.
     Point(Session, Offset),
-    /// My own disk has so many of the points that I have sent.
-    Synced(u64),
-    /// Mine has so many of yours, and so many I know to be on both.
-    Confirmed {
-        synced: u64,
-        paired: u64,
-    },
+    /// My disk has so many of the points that you have sent.
+    Confirmed(u64),
     /// But not the one of this number.
     Declined(u64),
     ToFollower(Session, FromLeader),
@@ -149,8 +143,6 @@ pub enum FromFollower {
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
-    /// In this session acknowledgements need not wait for `Saved`.
-    Waived,
     /// Consumers read here, so tell me of each commit at once.
     HasReaders,
 }
@@ -161,7 +153,6 @@ pub struct Position {
     /// Of its last record, and of the last that it knows to be committed.
     pub last: Option<Reign>,
     pub last_committed: Option<Reign>,
-    pub last_reign_began: Offset,
     pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
     pub end: Offset,
@@ -176,17 +167,6 @@ pub struct Position {
     pub provenance: Provenance,
     /// See [`Log::promised`](shoal_storage::Log::promised).
     pub promised: Offset,
-    pub last_writes: LastWrites,
-}
-
-/// What a follower knows of the records above its high watermark.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum LastWrites {
-    NotAcknowledged,
-    /// None beyond this pair was acknowledged, whose last record is of this reign.
-    Within(Pair, Reign),
-    /// It has restarted since.
-    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,17 +175,12 @@ pub enum FromLeader {
     Begin {
         history: History,
         epoch_start: Offset,
-        high_watermark: Offset,
         cutoffs: Cutoffs,
         purged: Offset,
         clean_before: Offset,
     },
     /// It is not. Cut it where it parts from this.
-    Diverged {
-        history: History,
-        /// If nobody could say that those records were never committed.
-        set_aside: Option<Certainty>,
-    },
+    Diverged(History),
     /// What you would need is gone, or has expired: start afresh here.
     Restart {
         start: Offset,
@@ -214,7 +189,7 @@ pub enum FromLeader {
     },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
-    /// The high watermark has risen. Sync it.
+    /// The high watermark has risen. Acknowledgements wait until you have synced it.
     Committed(Offset),
     /// The same, for your readers alone. Nothing waits for it.
     Readable(Offset),

@@ -202,7 +202,7 @@ impl Replicas {
         self.send_questions(outputs);
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        self.cx.links.flush(now.at, &self.cx.store, outputs);
+        self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
@@ -230,8 +230,8 @@ impl Replicas {
         let synced = cx.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match then {
-                AfterSync::LeaderHolds(id, epoch) => match self.roles.get_mut(&id) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.advance(cx),
+                AfterSync::LeaderHolds(id, epoch, end) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
                     _ => {}
                 },
                 AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
@@ -240,9 +240,6 @@ impl Replicas {
                 },
                 AfterSync::FollowerSaved(leader, session, saved) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
-                }
-                AfterSync::FollowerWaived(leader, session) => {
-                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Waived));
                 }
                 AfterSync::LeaderDeleted(id, epoch, start) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_start(cx, start),

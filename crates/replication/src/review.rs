@@ -85,7 +85,6 @@ impl Replicas {
         self.cx.links.review(&self.cx.clock);
         self.review_isolation();
         self.review_transfers();
-        self.review_synced();
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);
@@ -111,15 +110,13 @@ impl Replicas {
         let cx = &mut self.cx;
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
-            Some(Role::Leaderless { epoch, written, asked, memory }) => {
+            Some(Role::Leaderless { epoch, written, asked, committed_within }) => {
                 // A trusted log could be elected as it is, so a disk that hangs need not keep the others waiting.
                 let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.replica_state);
                 if (cx.store.synced() >= *written || ours() == Some(ReplicaState::Trusted)) && asked.again(cx)
                 {
                     let mut report = report_of(id, *epoch, cx.log(id));
-                    report.committed_within = memory.committed_within;
-                    // No leader has spared the log on which the pair of a suspect rests.
-                    memory.pair.take_if(|_| ours() != Some(ReplicaState::Trusted));
+                    report.committed_within = *committed_within;
                     report.was_trusted = self.damaged.get(&id).is_some_and(|damage| damage.was_trusted);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);

@@ -8,7 +8,6 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::leader::Leader;
-use crate::pair::Pair;
 use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
@@ -19,33 +18,37 @@ pub enum Role {
         epoch: LeaderEpoch,
         written: Lsn,
         asked: Asked,
-        memory: Memory,
+        committed_within: Option<Reach>,
     },
     /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
     Superseded {
         epoch: LeaderEpoch,
         leader: Option<BrokerId>,
-        memory: Memory,
+        committed_within: Option<Reach>,
     },
 }
 
-/// What a run knows of its log that the log does not say. Each role passes it on to the next.
-#[derive(Clone, Copy, Default)]
-pub struct Memory {
-    /// From having led. It holds until we follow, since nothing is committed without a member's stamp.
-    pub committed_within: Option<Reach>,
-    pub pair: Option<Pair>,
-}
-
 impl Role {
-    fn new(cx: &mut Context, id: PartitionId, partition: &Partition, memory: Memory) -> Self {
+    fn new(
+        cx: &mut Context,
+        id: PartitionId,
+        partition: &Partition,
+        committed_within: Option<Reach>,
+    ) -> Self {
         let epoch = partition.epoch;
         match partition.leader {
-            Some(leader) if leader == cx.me.id => Self::Leader(Box::new(Leader::new(cx, id, epoch, memory))),
-            Some(leader) => Self::Follower(Box::new(Follower::new(cx, id, epoch, leader, memory.pair))),
+            Some(leader) if leader == cx.me.id => {
+                Self::Leader(Box::new(Leader::new(cx, id, epoch, committed_within)))
+            }
+            Some(leader) => Self::Follower(Box::new(Follower::new(cx, id, epoch, leader))),
             None => {
                 cx.watched.push(id);
-                Self::Leaderless { epoch, written: cx.store.written(), asked: Asked::default(), memory }
+                Self::Leaderless {
+                    epoch,
+                    written: cx.store.written(),
+                    asked: Asked::default(),
+                    committed_within,
+                }
             }
         }
     }
@@ -68,17 +71,18 @@ impl Role {
     }
 
     pub fn supersede(&mut self, cx: &mut Context, epoch: LeaderEpoch, leader: Option<BrokerId>) {
-        let memory = self.memory();
-        std::mem::replace(self, Self::Superseded { epoch, leader, memory }).end(cx);
+        let committed_within = self.committed_within();
+        std::mem::replace(self, Self::Superseded { epoch, leader, committed_within }).end(cx);
     }
 
-    pub fn memory(&self) -> Memory {
+    /// What we know from having led. It holds until we follow, since nothing is committed without a member's stamp.
+    fn committed_within(&self) -> Option<Reach> {
         match self {
-            Self::Leader(leader) => {
-                Memory { committed_within: Some(leader.committed_within), pair: leader.pair }
+            Self::Leader(leader) => Some(leader.committed_within),
+            Self::Follower(_) => None,
+            Self::Leaderless { committed_within, .. } | Self::Superseded { committed_within, .. } => {
+                *committed_within
             }
-            Self::Follower(follower) => Memory { committed_within: None, pair: follower.pair },
-            Self::Leaderless { memory, .. } | Self::Superseded { memory, .. } => *memory,
         }
     }
 
@@ -102,8 +106,6 @@ impl Replicas {
                 self.cx.store.note_short_of(frames);
             }
         }
-        let changes_waivers =
-            self.cx.image.settings().takes_one_round() != image.settings().takes_one_round();
         self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.store.set_version(image.version);
@@ -125,7 +127,6 @@ impl Replicas {
         }));
         // Every partition that we have a role in is in the store.
         if delta.everything
-            || changes_waivers
             || !delta.topics.is_empty()
             || delta.brokers.iter().any(|id| *id == me || self.partners.contains(id))
         {
@@ -161,8 +162,7 @@ impl Replicas {
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
             |role: &Role| !is_stray && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
-        let last_pair = self.roles.get(&id).and_then(|role| role.memory().pair);
-        let memory = self.roles.get(&id).filter(|_| !is_stray).map(Role::memory).unwrap_or_default();
+        let committed_within = self.roles.get(&id).filter(|_| !is_stray).and_then(Role::committed_within);
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
@@ -175,13 +175,6 @@ impl Replicas {
             role.end(&mut self.cx);
         }
         if is_stray && !self.try_to_remove(id) {
-            let has_stayed = |pair: &Pair| {
-                image.strays(id).any(|it| it == (self.cx.me.id, pair.epoch.next()))
-                    && image.partition(id).is_some_and(|it| it.replica(pair.with).is_some())
-            };
-            if let Some((pair, stray)) = last_pair.filter(has_stayed).zip(self.removed_at.get_mut(&id)) {
-                stray.paired = pair.end.min(self.cx.log(id).acknowledged_within());
-            }
             return;
         }
         let Some((topic, partition)) = ours else { return };
@@ -215,13 +208,11 @@ impl Replicas {
         if let Some(Role::Follower(follower)) = self.roles.get(&id) {
             follower.wake_readers(cx);
         }
-        match self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, memory)) {
-            Role::Leader(leader) => {
-                leader.handle_metadata(cx, partition, &topic.config);
-                leader.review_generation(cx);
-            }
-            Role::Follower(follower) => follower.review_waiver(cx),
-            Role::Leaderless { .. } | Role::Superseded { .. } => {}
+        if let Role::Leader(leader) =
+            self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition, committed_within))
+        {
+            leader.handle_metadata(cx, partition, &topic.config);
+            leader.review_generation(cx);
         }
     }
 

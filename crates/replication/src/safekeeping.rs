@@ -14,68 +14,35 @@ use crate::Replicas;
 use crate::context::Context;
 use crate::role::Role;
 
-/// For the records from where the log parts from the leader's. The caller may have a reason of its own to keep them.
-pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting, reason: Option<Certainty>) -> bool {
+/// For the records from where the log parts from the leader's.
+pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     match (is_loss(cx, id, parting), doubted_from(cx, id)) {
         (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, parting.earliest, Certainty::Committed)
         }
-        _ if may_be_loss(cx, id, parting) => {
-            mark!("replication: an election has done without records that may have been acknowledged");
-            cx.store.set_aside(id, parting.earliest, Certainty::Uncertain)
-        }
         (_, Some(_)) => {
             mark!("replication: a follower cuts its log after an election among restarted replicas");
-            cx.store.set_aside(id, parting.earliest, reason.unwrap_or(Certainty::Unconfirmed))
+            cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
         }
-        (_, None) => reason.is_none_or(|reason| cx.store.set_aside(id, parting.earliest, reason)),
+        (_, None) => true,
     }
 }
 
 /// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the reigns do not show
-/// where the logs part. The leader of the time must have the log as far as it is `paired`.
-pub fn may_remove(
-    cx: &mut Context,
-    id: PartitionId,
-    parting: Parting,
-    has_other_batch: bool,
-    paired: Offset,
-) -> bool {
+/// where the logs part.
+pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other_batch: bool) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
         true => doubted_from(cx, id).is_none(),
-        // A later leader may rightly lack those, and have another batch in their place.
-        false if lacking_from(cx, id, parting) < paired => {
-            return cx.store.set_aside(id, 0, Certainty::Uncertain);
-        }
         false => has_other_batch,
     };
-    let parting = if is_unexplained { Parting { earliest: 0, latest: 0, ..parting } } else { parting };
-    let reason = match lacking_from(cx, id, parting) {
-        from if from < paired => Some(Certainty::Uncertain),
-        from => (from < cx.log(id).acknowledged_within()).then_some(Certainty::Unconfirmed),
-    };
-    may_cut(cx, id, parting, reason)
+    may_cut(cx, id, if is_unexplained { Parting { earliest: 0, latest: 0 } } else { parting })
 }
 
-/// Whether the leader lacks committed records.
-fn is_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
-    lacking_from(cx, id, parting) < cx.log(id).committed()
-}
-
-/// Whether it lacks records of which this log [cannot tell](crate::pair), and that no earlier leader had given up.
-fn may_be_loss(cx: &Context, id: PartitionId, parting: Parting) -> bool {
-    let (log, election_history) = (cx.log(id), cx.image.election_history(id));
-    lacking_from(cx, id, parting) < log.acknowledged_within()
-        && (parting.is_epoch_reused
-            || log.agreed_epoch() > cx.image.partition(id).map(|it| it.epoch)
-            || election_history
-                .is_some_and(|it| it.may_have_outvoted(log.agreed_epoch(), (log.stamp(), log.end()))))
-}
-
-/// Where the leader does not know its own history, only the election history can clear a record.
-fn lacking_from(cx: &Context, id: PartitionId, Parting { earliest, latest, .. }: Parting) -> Offset {
-    doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest)).max(cx.log(id).start())
+/// Whether the leader lacks committed records. Where it does not know its own history, only the election history can clear them.
+fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
+    let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));
+    lacking_from.max(cx.log(id).start()) < cx.log(id).committed()
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
@@ -127,12 +94,13 @@ impl Replicas {
 
     /// What to tell the controller, if the metadata does not show the files that we have set aside.
     pub fn unreported_set_aside(&self) -> Option<Request> {
-        let all = || self.cx.store.set_aside_files();
-        let alarming = || all().filter(|file| file.certainty != Certainty::Unconfirmed);
+        let of = |certainty| self.cx.store.set_aside_files().filter(move |file| file.certainty == certainty);
         let files = SetAside {
-            committed_files: alarming().count() as u32,
-            unconfirmed_files: (all().count() - alarming().count()) as u32,
-            newest_committed: alarming().max_by_key(|file| file.number).map(ToString::to_string),
+            committed_files: of(Certainty::Committed).count() as u32,
+            unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
+            newest_committed: of(Certainty::Committed)
+                .max_by_key(|file| file.number)
+                .map(ToString::to_string),
         };
         (self.own_registration()?.set_aside != files).then_some(Request::ReportSetAside(files))
     }

@@ -125,11 +125,6 @@ impl Replicas {
         self.roles.contains_key(&id).then(|| self.cx.log(id))
     }
 
-    /// How far the log is known to be on a second disk, if this run has followed a leader.
-    pub fn paired(&self, id: PartitionId) -> Option<Offset> {
-        Some(self.roles.get(&id)?.memory().pair?.end)
-    }
-
     /// Whether every change to every log has reached the disk.
     pub fn is_synced(&self) -> bool {
         self.cx.store.synced() == self.cx.store.written()

@@ -42,8 +42,6 @@ pub(crate) enum Change {
     Expect(History),
     Provenance(Box<Provenance>),
     Adopt(Box<Transferred>),
-    /// Sets [`Log::waived_until`](crate::Log::waived_until).
-    Waive(Offset),
 }
 
 impl Change {

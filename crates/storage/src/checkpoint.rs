@@ -36,8 +36,6 @@ pub(crate) struct Checkpoint {
     /// The uptime at the oldest deletion that has yet to be erased.
     #[serde(deserialize_with = "or_default")]
     pub unerased_since_ms: Option<u64>,
-    #[serde(deserialize_with = "or_default")]
-    pub waivers: Vec<(PartitionId, Offset)>,
 }
 
 impl Checkpoint {
@@ -52,7 +50,6 @@ impl Checkpoint {
         further_damage: Vec::new(),
         provenances: Vec::new(),
         unerased_since_ms: None,
-        waivers: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

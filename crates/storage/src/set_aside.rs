@@ -26,8 +26,6 @@ const LONGEST_TOPIC: usize = 150;
 pub enum Certainty {
     /// Some were committed, or the cluster has forgotten their log altogether.
     Committed,
-    /// They may have been acknowledged just before this replica went down, and an election did without it.
-    Uncertain,
     /// They lay above the high watermark that this replica knew of. Most likely nobody acknowledged them.
     Unconfirmed,
 }
@@ -36,7 +34,6 @@ impl Certainty {
     fn extension(self) -> &'static str {
         match self {
             Self::Committed => "committed",
-            Self::Uncertain => "uncertain",
             Self::Unconfirmed => "unconfirmed",
         }
     }
@@ -68,7 +65,7 @@ impl SetAsideFile {
     pub fn parse(name: &str) -> Option<Self> {
         let (number, rest) = name.strip_prefix(PREFIX)?.split_once('.')?;
         let (subject, extension) = rest.rsplit_once('.')?;
-        let certainty = [Certainty::Committed, Certainty::Uncertain, Certainty::Unconfirmed]
+        let certainty = [Certainty::Committed, Certainty::Unconfirmed]
             .into_iter()
             .find(|certainty| certainty.extension() == extension)?;
         Some(Self { number: number.parse().ok()?, subject: subject.to_owned(), certainty })

@@ -11,6 +11,5 @@ pub mod read_barrier;
 pub mod replicas;
 mod verdict;
 pub mod voters;
-pub mod waivers;
 
 pub use verdict::Verdict;

@@ -17,12 +17,6 @@ const ROLLBACK: Replicas = Replicas {
     rollbacks: 1,
     replacements: 0,
     damages: 0,
-    pairs: false,
-    reverts: 0,
-    moves: 0,
-    renewals: false,
-    overrides: false,
-    all_may_forget: false,
     without: None,
 };
 const DAMAGE: Replicas = Replicas { rollbacks: 0, damages: 1, ..ROLLBACK };

@@ -232,15 +232,7 @@ fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     };
     let partitions: Vec<_> = (first..).zip(assignment.lists).map(settled).collect();
     let added = first..first + partitions.len() as u32;
-    let epochs = Vec::from_iter(partitions.iter().map(|partition| partition.epoch));
     draft.push(Record::PartitionsAdded(id, partitions));
-    // Metadata that was put back may have added them before, and a broker may still hold those logs.
-    for (index, epoch) in added.clone().zip(epochs).filter(|&(_, epoch)| first > 0 && epoch.0 > 0) {
-        let partition = shoal_base::PartitionId { topic: id, index };
-        draft.edit_election_history(partition, |election_history| {
-            election_history.add_election_without(epoch, (None, 0))
-        });
-    }
     if assignment.by_hand {
         draft.push(Record::PartitionsPinned(id, added));
     }

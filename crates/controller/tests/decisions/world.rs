@@ -295,12 +295,7 @@ impl World {
         members: impl IntoIterator<Item = BrokerId>,
     ) -> InSyncProposal {
         let members = members.into_iter().map(|id| (id, self.sender(id.0).incarnation)).collect();
-        InSyncProposal {
-            partition,
-            version: self.image.partition(partition).unwrap().version,
-            members,
-            purpose: shoal_metadata::Purpose::Vouch,
-        }
+        InSyncProposal { partition, version: self.image.partition(partition).unwrap().version, members }
     }
 
     pub fn propose(&mut self, from: i32, members: impl IntoIterator<Item = i32>) {

@@ -30,7 +30,6 @@ pub struct Settings {
     pub rebuild_bytes_per_second: u64,
     pub silent_voter_wait: Duration,
     pub gone_after: Option<Duration>,
-    pub one_round_acks: bool,
     pub rebuild_after: Duration,
     pub scrub_period: Duration,
     pub move_disk_percent: u64,
@@ -75,7 +74,6 @@ impl Default for Settings {
             rebuild_bytes_per_second: i64::MAX as u64,
             silent_voter_wait: Duration::MAX,
             gone_after: None,
-            one_round_acks: false,
             rebuild_after: Duration::from_secs(300),
             scrub_period: Duration::from_hours(72),
             move_disk_percent: 85,
@@ -104,10 +102,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub fn takes_one_round(&self) -> bool {
-        self.one_round_acks && self.gone_after.is_none()
-    }
-
     pub fn parse(given: BTreeMap<String, String>) -> Result<Self, Refusal> {
         let mut settings = Self::default();
         set_all(&mut settings, Self::KEYS, &given)?;
@@ -299,17 +293,6 @@ impl Settings {
             set: |settings, value| {
                 limit(value).map(|wait| settings.gone_after = wait.map(Duration::from_millis))
             },
-        },
-        // This halves a write's wait: 3.0 ms instead of 5.8 with zones 2 ms apart. It is off because for about 30 ms
-        // no disk then knows that the write is committed, and a machine that is reverted with its memory can have it
-        // cut. Turn it on where no machine is ever put back from such a snapshot. See journal/one-round.md and
-        // journal/bugs/reverted-leader-cuts-the-last-writes.md.
-        ConfigKey {
-            name: "one.round.acks.enable",
-            kind: Boolean,
-            default: "false",
-            doc: "Acknowledge a write once every in-sync replica has synced it, without a second sync to say that it is committed. That halves its wait. The writes of the last 30 ms may be lost if a machine is then put back to a snapshot with its memory. It is ignored while auto.gone.after.ms is set.",
-            set: |settings, value| boolean(value).map(|on| settings.one_round_acks = on),
         },
         ConfigKey {
             name: "rebuild.after.ms",

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Skip};
 
-use crate::{Image, Reach};
+use crate::Image;
 
 const RECOVERIES_KEPT: usize = 8;
 const SKIPS_KEPT: usize = 1000;
@@ -38,10 +38,6 @@ pub struct ElectionHistory {
     /// The promise to compact that the winner of an election had forgotten, or zero. Every leader since has those
     /// records, and makes it again. After an override or a take-over, its offsets may be of another history.
     pub forgotten_promise: Offset,
-    /// The leaders of earlier epochs may no longer hold what they told their followers that they had synced.
-    pub pairs_from: Option<LeaderEpoch>,
-    /// The last epoch whose leader was left alone, and how far it served the log then. Every later leader holds that.
-    pub pin: Option<(LeaderEpoch, Offset)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +58,6 @@ enum Recovery {
     Override { committed: Offset },
     /// The lost decisions may include an override.
     TakeOver,
-    /// An election as well, in which a copy that may have reached further was absent or had another disk.
-    ElectionWithout { winner: Reach },
 }
 
 impl Recovery {
@@ -78,7 +72,7 @@ impl Recovery {
     /// The offset below which it casts no doubt on any log.
     fn parts_from(&self) -> Offset {
         match *self {
-            Self::Election { end } | Self::ElectionWithout { winner: (_, end) } => end,
+            Self::Election { end } => end,
             Self::Override { committed } => committed,
             Self::TakeOver => 0,
         }
@@ -89,11 +83,6 @@ impl ElectionHistory {
     /// Restarted replicas have elected one whose log ends at `end`, without hearing every copy.
     pub fn add_election(&mut self, epoch: LeaderEpoch, end: Offset) {
         self.add(epoch, Recovery::Election { end });
-    }
-
-    /// The same, if no trusted replica has shown that the copies which were not heard can be spared.
-    pub fn add_election_without(&mut self, epoch: LeaderEpoch, winner: Reach) {
-        self.add(epoch, Recovery::ElectionWithout { winner });
     }
 
     /// An operator has forced a leader whose records below `committed` are committed, and of the history that the
@@ -109,7 +98,7 @@ impl ElectionHistory {
 
     fn add(&mut self, epoch: LeaderEpoch, recovery: Recovery) {
         if recovery.may_change_history() {
-            (self.forgotten_promise, self.pairs_from, self.pin) = (0, Some(epoch), None);
+            self.forgotten_promise = 0;
         }
         self.recoveries.push((epoch, recovery));
         if self.recoveries.len() > RECOVERIES_KEPT {
@@ -148,19 +137,6 @@ impl ElectionHistory {
         between.map(|(_, recovery)| recovery.parts_from()).chain(summed_up.map(|(_, from)| from)).min()
     }
 
-    /// Whether a leader has been chosen over a log of this reach, which last agreed with the leader of `epoch`.
-    pub fn may_have_outvoted(&self, epoch: Option<LeaderEpoch>, reach: Reach) -> bool {
-        self.after(epoch).any(|recovery| match *recovery {
-            Recovery::ElectionWithout { winner } => winner < reach,
-            Recovery::Override { .. } | Recovery::TakeOver => true,
-            Recovery::Election { .. } => false,
-        })
-    }
-
-    pub fn was_forced_in(&self, epoch: LeaderEpoch) -> bool {
-        matches!(self.recoveries.last(), Some(&(began, Recovery::Override { .. })) if began == epoch)
-    }
-
     pub fn has_take_over_after(&self, epoch: Option<LeaderEpoch>) -> bool {
         self.after(epoch).any(Recovery::is_take_over)
     }
@@ -178,7 +154,6 @@ impl ElectionHistory {
 
     pub fn add_removal(&mut self, broker: BrokerId, epoch: LeaderEpoch) {
         self.end_stray(broker);
-        self.pairs_from = self.pairs_from.max(Some(epoch));
         self.removals.push(Removal { broker, epoch, is_left_over: true });
         if self.removals.len() > REMOVALS_KEPT {
             self.removals.remove(0);

@@ -56,19 +56,7 @@ impl From<Of8> for ElectionHistory {
             RecoveryOf8::Override(committed, _) => (epoch, Recovery::Override { committed }),
             RecoveryOf8::TakeOver(..) => (epoch, Recovery::TakeOver),
         }));
-        let voiding = recoveries.iter().filter(|(_, it)| it.may_change_history()).map(|&(epoch, _)| epoch);
-        let pairs_from = voiding.chain(removals.iter().map(|it| it.epoch)).max();
-        Self {
-            recoveries,
-            summary,
-            removals,
-            origin,
-            stand_ins,
-            skips,
-            forgotten_promise,
-            pairs_from,
-            pin: None,
-        }
+        Self { recoveries, summary, removals, origin, stand_ins, skips, forgotten_promise }
     }
 }
 

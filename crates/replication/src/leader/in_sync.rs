@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, mark};
-use shoal_metadata::{InSyncProposal, Purpose, ReplicaState, Task};
+use shoal_metadata::{InSyncProposal, ReplicaState, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
@@ -29,18 +29,12 @@ enum Fitness {
 impl Leader {
     /// Returns whether anything is still outstanding.
     pub fn review(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
-        self.review_progress(cx);
         let lags: SmallVec<[_; 4]> = self.followers.iter().map(|follower| lag(cx, follower)).collect();
         if self.proposal.is_none() {
             self.rethink(cx, &lags);
             self.let_damage_go(cx);
         }
-        if self.proposal.is_none() {
-            self.review_loneliness(cx, &lags);
-        }
-        self.review_cuts(cx, asks);
-        cx.store.save_commit(self.id);
-        self.tell_high_watermark(cx, Progress::counts);
+        self.tell_high_watermark(cx);
         self.give_up_if_stuck(cx, &lags);
 
         // An arriving copy that still answers confirms no write.
@@ -71,7 +65,6 @@ impl Leader {
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || !self.doubted.is_empty()
-            || self.followers.iter().any(|follower| follower.live && follower.cut.is_some())
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         if !self.watched && self.proposal.is_some() {
@@ -161,12 +154,7 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        self.proposal = Some(Box::new(InSyncProposal {
-            partition: self.id,
-            version: self.version,
-            members,
-            purpose: Purpose::Vouch,
-        }));
+        self.proposal = Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members }));
         self.asked = Asked::default();
     }
 
@@ -184,7 +172,7 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all = follower.durability.paired.synced >= Some(log.committed())
+        let holds_all = follower.durability.records.synced >= Some(log.committed())
             && follower.durability.high_watermark.synced
                 >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
             && follower.has_deleted(log.start())

@@ -10,10 +10,9 @@ use shoal_metadata::ReplicaState;
 use shoal_storage::{Fingerprint, Log};
 
 use super::Leader;
-use super::pairs::{Cut, Shown};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::Fingerprints;
-use crate::message::{FromLeader, LastWrites, Message, Position, Session};
+use crate::message::{FromLeader, Message, Position, Session};
 
 /// A comparison of batches that is under way. The session carries none meanwhile.
 pub struct Matching {
@@ -31,8 +30,6 @@ pub struct Matching {
 enum Finding {
     Alike,
     DifferFrom(Offset),
-    /// We have compacted the batch at this offset away.
-    Unproven(Offset),
     NotShown,
     Loading,
 }
@@ -64,9 +61,6 @@ impl Matching {
                 Some(first) if first.base < committed && start < self.from => {
                     (self.from, self.alike_until) = (0, 0)
                 }
-                Some(first) if ours.first_in(first.base..first.end).is_none() => {
-                    return Finding::Unproven(first.base);
-                }
                 Some(first) => return Finding::DifferFrom(first.base),
                 None => self.alike_until = until,
             }
@@ -77,24 +71,6 @@ impl Matching {
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {
         self.last.is_some_and(|last| !log.has_reign(last, self.end))
-    }
-
-    pub(super) fn shows_to(&self, log: &Log) -> Shown {
-        match self.last_writes {
-            _ if self.has_commit_beyond(log) => Shown::Committed,
-            LastWrites::Within(pair, last) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
-            LastWrites::Unknown if self.has_parted_from(log) => Shown::Unsure,
-            _ => Shown::Covered,
-        }
-    }
-
-    /// Whether its last leader began a reign amid this log's committed records, as only a reverted machine does.
-    pub(super) fn has_written_over(&self, log: &Log) -> bool {
-        self.last_reign_began < log.committed()
-            && self
-                .last
-                .zip(log.reign_at(log.committed() - 1))
-                .is_some_and(|(its, ours)| ours.epoch < its.epoch)
     }
 
     /// Whether it holds committed records that this log is known never to have had.
@@ -114,10 +90,7 @@ impl Leader {
         session: Session,
         theirs: Position,
     ) {
-        // What that run has committed of our pair, it has committed with our copy.
-        let run = self.follower(with).map(|it| it.incarnation);
-        let paired = self.pair.filter(|it| (it.with, Some(it.run)) == (with, run)).map_or(0, |it| it.end);
-        let committed = cx.log(self.id).committed().max(paired).min(theirs.committed);
+        let committed = cx.log(self.id).committed().min(theirs.committed);
         if let Some(follower) = self.follower(with) {
             // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
             let from = committed.saturating_sub(Offset::from(!follower.counts() && can_both_read(cx, with)));
@@ -169,37 +142,15 @@ impl Leader {
 
     /// Returns `false` while our own batches load.
     pub(super) fn go_on_matching(&mut self, cx: &mut Context, with: BrokerId) -> bool {
-        let (id, inherited_end) = (self.id, self.committed_within.1);
+        let id = self.id;
         let Some(follower) = self.follower(with) else { return true };
         let Some(mut matching) = follower.matching.take_if(|it| it.shown.is_some()) else { return true };
         let (session, theirs) = (matching.session, matching.theirs);
         match matching.go_on(cx, id, follower.counts()) {
-            finding @ (Finding::Alike | Finding::DifferFrom(_) | Finding::Unproven(_))
-                if theirs.has_parted_from(cx.log(id)) =>
-            {
-                let is_rewritten =
-                    |offset| offset < inherited_end && cx.log(id).reign_at(offset) == theirs.last;
-                let rewritten_from = if let Finding::DifferFrom(at) = finding {
-                    Some(at).filter(|&it| is_rewritten(it))
-                } else {
-                    None
-                };
-                if rewritten_from.is_some() {
-                    follower.shown = Shown::Nothing;
-                }
-                self.part_with(cx, with, session, theirs, rewritten_from, false);
-            }
             Finding::Alike => self.begin_session(cx, with, session, theirs),
-            finding @ (Finding::DifferFrom(offset) | Finding::Unproven(offset)) => {
+            Finding::DifferFrom(offset) => {
                 mark!("replication: a follower's batch is not found at the leader");
-                self.part_with(
-                    cx,
-                    with,
-                    session,
-                    theirs,
-                    Some(offset),
-                    matches!(finding, Finding::DifferFrom(_)),
-                );
+                self.part_with(cx, with, session, theirs, Some(offset));
             }
             Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
@@ -224,7 +175,6 @@ impl Leader {
         session: Session,
         theirs: Position,
         differs_from: Option<Offset>,
-        shows_revert: bool,
     ) {
         if self.must_yield(cx, follower, theirs, differs_from) {
             mark!("replication: a leader yields to a follower whose records it lacks");
@@ -235,15 +185,8 @@ impl Leader {
         } else {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
-            let Some(follower) = self.follower(follower) else { return };
-            follower.cut = Some(Box::new(Cut { session, theirs, history, shows_revert, since: cx.now.at }));
-            if let LastWrites::Within(pair, _) = theirs.last_writes
-                && differs_from.is_some_and(|from| from < pair.end)
-            {
-                follower.shown = Shown::Beyond(pair);
-            }
-            self.release_cuts(cx);
-            self.watch(cx);
+            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+            self.note_compared(cx, follower);
         }
     }
 

@@ -1,15 +1,15 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
-//! A write is *committed* once every copy that counts has synced it and knows that we have, and the high watermark then passes
-//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* once
-//! each has synced that high watermark too, or at once if all have [waived](crate::pair) that.
+//! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
+//! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
+//! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
+//! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
 
 mod deletion;
 mod feeding;
 mod generations;
 mod in_sync;
 mod matching;
-mod pairs;
 mod progress;
 mod readers;
 mod retries;
@@ -25,7 +25,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, m
 use shoal_metadata::{
     BrokerState, InSyncProposal, Partition, Reach, ReassignmentRole, ReplicaState, TopicConfig,
 };
-use shoal_storage::{Cutoffs, History, Log, Lsn, SequenceCheck};
+use shoal_storage::{Cutoffs, History, SequenceCheck};
 use smallvec::SmallVec;
 
 pub use self::feeding::{BATCH_OVERHEAD, Fed};
@@ -37,8 +37,6 @@ use self::write_stall::WriteStall;
 use crate::context::{AfterSync, Asked, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
-use crate::pair::Pair;
-use crate::role::Memory;
 use crate::usage::UsageCounter;
 
 pub struct Leader {
@@ -48,9 +46,6 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
-    pub pair: Option<Pair>,
-    /// Our own waiver holds once this is synced.
-    waiver: Option<Lsn>,
     elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
@@ -60,10 +55,8 @@ pub struct Leader {
     /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
     min_isr: usize,
     own: Durability,
-    /// The ends of our log that `own` has yet to reach.
-    unsynced: VecDeque<(Lsn, Offset)>,
     followers: SmallVec<[Progress; 2]>,
-    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
+    /// Every copy that counts has synced a high watermark of at least this.
     pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
@@ -100,35 +93,31 @@ impl Leader {
         cx: &mut Context,
         id: PartitionId,
         epoch: LeaderEpoch,
-        Memory { committed_within, pair }: Memory,
+        committed_within: Option<Reach>,
     ) -> Self {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
         cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
-        let waiver = cx.note_waiver(id, epoch_start).then(|| cx.store.written());
         cx.store.promise(
             id,
             cx.image.election_history(id).map_or(0, |election_history| election_history.forgotten_promise),
         );
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
-        cx.after_sync(AfterSync::LeaderHolds(id, epoch));
+        cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
         Self {
             id,
             epoch,
             epoch_start,
             committed_within,
-            pair: pair.map(|it| Pair { end: it.end.min(epoch_start), ..it }),
-            waiver,
             elected_at: cx.now.at,
             version: 0,
             safe_isr: usize::MAX,
             min_isr: usize::MAX,
             own: Durability::default(),
-            unsynced: VecDeque::from([(cx.store.written(), epoch_start)]),
             followers: SmallVec::new(),
             acknowledged: 0,
             waiting: VecDeque::new(),
@@ -188,30 +177,9 @@ impl Leader {
         if self.isr_size() < self.min_isr {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }
-        self.review_waiver(cx);
-        self.release_cuts(cx);
-        if self.pinned(cx) > cx.log(self.id).committed() {
-            // They are committed as of the pair's epoch.
-            let within = self.committed_within;
-            self.commit(cx, self.pinned(cx));
-            self.committed_within = within;
-        }
         self.advance(cx);
-        self.tell_high_watermark(cx, Progress::counts);
+        self.tell_high_watermark(cx);
         self.watch(cx);
-    }
-
-    fn review_waiver(&mut self, cx: &mut Context) {
-        if self.waiver.is_some() != cx.waives(self.id) {
-            let committed = cx.log(self.id).committed();
-            self.waiver =
-                cx.note_waiver(self.id, self.epoch_start.max(committed)).then(|| cx.store.written());
-            self.save_commit(cx);
-        }
-    }
-
-    fn has_waived(&self, cx: &Context) -> bool {
-        self.waiver.is_some_and(|lsn| lsn <= cx.store.synced())
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -299,61 +267,38 @@ impl Leader {
             cx.store.demand_commit_record();
         }
         cx.store.append(cx.now, self.id, batch);
-        self.unsynced.push_back((cx.store.written(), end));
-        // Otherwise the confirmation of a follower comes later.
-        if self.safe_isr == 1 {
-            cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch));
-        }
+        cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
         self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
     }
 
-    pub fn handle_synced(&mut self, now: Moment, log: &Log, from: BrokerId, Point { session, end }: Point) {
+    pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
+        let log_end = cx.log(self.id).end();
         if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
             && follower.durability.records.synced <= Some(end)
         {
-            follower.durability.records.reach(end, log.end(), now);
-        }
-    }
-
-    pub fn handle_paired(&mut self, cx: &mut Context, from: BrokerId, point @ Point { session, end }: Point) {
-        self.handle_synced(cx.now.at, cx.log(self.id), from, point);
-        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end)) {
-            follower.durability.paired.reach(end, end, cx.now.at);
+            follower.durability.records.reach(end, log_end, cx.now.at);
             self.advance(cx);
         }
     }
 
-    /// A follower owes its pair only once our own disk has done its part.
-    fn review_progress(&mut self, cx: &mut Context) {
+    pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
+        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
         self.advance(cx);
-        let Some(synced) = self.own.records.synced.filter(|&it| it > cx.log(self.id).committed()) else {
-            return;
-        };
-        for Durability { records, paired, .. } in self.followers.iter_mut().map(|it| &mut it.durability) {
-            if paired.synced < records.synced.min(Some(synced)) {
-                paired.owe(synced, cx.now.at);
-            }
-        }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
-        // No further save follows a waiver.
-        let awaited = if self.waiver.is_some() { saved } else { cx.log(self.id).committed() };
-        self.own.high_watermark.reach(saved, awaited, cx.now.at);
+        self.own.high_watermark.reach(saved, cx.log(self.id).committed(), cx.now.at);
         self.advance(cx);
     }
 
-    /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
-    pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((_, end)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= cx.store.synced()) {
-            self.own.records.reach(end, self.unsynced.back().map_or(end, |&(_, last)| last), cx.now.at);
-        }
+    /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
+    fn advance(&mut self, cx: &mut Context) {
         if self.isr_size() < self.safe_isr {
             return;
         }
-        let held = self.held_by_all(self.own.records.synced, |copy| copy.paired.synced);
+        let held = self.held_by_all(|copy| copy.records.synced);
         if held > cx.log(self.id).committed() {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
@@ -362,37 +307,29 @@ impl Leader {
                 self.confirmed_round = self.confirmed_round.max(round);
             }
         }
-        let own =
-            if self.has_waived(cx) { Some(held) } else { self.own.high_watermark.synced.min(Some(held)) };
-        let known = self.held_by_all(own, |copy| copy.high_watermark.synced);
+        let known = self.held_by_all(|copy| copy.high_watermark.synced);
         if known > self.acknowledged {
             (self.acknowledged, self.stuck) = (known, false);
             self.acknowledge(cx);
         }
     }
 
-    fn held_by_all(&self, own: Option<Offset>, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
+    fn held_by_all(&self, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
         let counted = self.followers.iter().filter(|follower| follower.counts());
-        counted.map(|follower| synced(&follower.durability)).fold(own, Option::min).unwrap_or(0)
+        counted.map(|follower| synced(&follower.durability)).fold(synced(&self.own), Option::min).unwrap_or(0)
     }
 
-    /// Raises the high watermark. The copies with a waiver sync it with the next batch, or after the next review.
+    /// Raises the high watermark, and has every copy sync it.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
-        if !self.has_waived(cx) {
-            self.save_commit(cx);
-        }
-        self.tell_high_watermark(cx, Progress::needs_high_watermark);
-        self.watch(cx);
-    }
-
-    fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
         self.own.high_watermark.owe(saved, cx.now.at);
+        self.tell_high_watermark(cx);
+        self.watch(cx);
     }
 
     fn lacks_replicas(&self) -> bool {
@@ -429,8 +366,6 @@ impl Leader {
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_uncommitted_tail(cx);
-        let committed = cx.store.save_commit(self.id);
-        cx.store.waive(self.id, cx.log(self.id).waived_until().min(committed.max(self.epoch_start)));
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));

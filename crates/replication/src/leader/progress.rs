@@ -9,7 +9,6 @@ use shoal_storage::Generation;
 use super::deletion::Deletions;
 use super::feeding::LastTransfer;
 use super::matching::Matching;
-use super::pairs::{Cut, Shown};
 use crate::message::Session;
 use crate::timeouts::Stopwatch;
 
@@ -18,25 +17,19 @@ use crate::timeouts::Stopwatch;
 pub struct Durability {
     /// Nothing counts as synced until the copy's stamp of this epoch is.
     pub records: Account,
-    /// A follower knows that we have synced them too.
-    pub paired: Account,
-    /// It has synced that all copies have them. With a [waiver](crate::pair) there is no limit.
+    /// It has synced that all copies have them.
     pub high_watermark: Account,
 }
 
 impl Durability {
     /// Its log may be about to be cut. What it owes stays owed.
     pub fn forget(&mut self) {
-        (self.records.synced, self.paired.synced, self.high_watermark.synced) = (None, None, None);
-    }
-
-    pub fn has_waived(&self) -> bool {
-        self.high_watermark.synced == Some(Offset::MAX)
+        (self.records.synced, self.high_watermark.synced) = (None, None);
     }
 
     /// `None` if it owes nothing.
     pub fn lag(&self, clock: &Stopwatch) -> Option<Duration> {
-        let debts = [self.records.owed, self.paired.owed, self.high_watermark.owed];
+        let debts = [self.records.owed, self.high_watermark.owed];
         debts.into_iter().flatten().map(|(_, since)| clock.since(since)).max()
     }
 }
@@ -104,8 +97,6 @@ pub struct Progress {
     /// controller may already have admitted it, or it is about to be.
     pub joining: bool,
     pub matching: Option<Box<Matching>>,
-    pub shown: Shown,
-    pub cut: Option<Box<Cut>>,
     pub feed: Feed,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
@@ -138,8 +129,6 @@ impl Progress {
             arriving: false,
             joining: false,
             matching: None,
-            shown: Shown::Nothing,
-            cut: None,
             feed: Feed::None,
             is_full,
             is_damaged: false,
@@ -171,11 +160,6 @@ impl Progress {
             | (ReplicaState::Behind, Feed::None | Feed::Ended { .. } | Feed::Unfit { .. }) => self.joining,
             (ReplicaState::Behind, _) => self.live,
         }
-    }
-
-    /// Whether it must be told of the high watermark at once, and not with the next batch or review.
-    pub fn needs_high_watermark(&self) -> bool {
-        self.counts() && !self.durability.has_waived()
     }
 
     /// Whether acknowledgements wait for it.

@@ -38,16 +38,12 @@ impl Leader {
         let log = cx.log(self.id);
         let Some(follower) = self.follower(from) else { return };
         match said {
-            FromFollower::Waived if follower.was_sent(session, 0) => {
-                follower.durability.high_watermark.reach(Offset::MAX, 0, cx.now.at);
-                self.advance(cx);
-            }
             FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
                 let awaited = if follower.counts() { log.committed() } else { 0 };
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
                 self.advance(cx);
             }
-            FromFollower::Waived | FromFollower::Saved(_) => {}
+            FromFollower::Saved(_) => {}
             FromFollower::Deleted(start) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start))
             }
@@ -61,13 +57,12 @@ impl Leader {
             FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
             FromFollower::Follow(position, shown) => {
                 follower.open_at(session, position, log);
-                if position.has_parted_from(log) && !self.would_make_way_for(cx, from, position) {
-                    self.part_with(cx, from, session, position, None, position.stamp == Some(self.epoch));
+                if position.has_parted_from(log) {
+                    self.part_with(cx, from, session, position, None);
                 } else {
                     self.begin_matching(cx, from, session, position);
                     self.handle_shown(cx, from, session, shown);
                 }
-                self.release_cuts(cx);
             }
             FromFollower::Leave(position) => {
                 follower.open_at(session, position, log);
@@ -75,7 +70,6 @@ impl Leader {
                     follower.feed = Feed::Unfit { session, end: position.end };
                     self.learn_high_watermark(cx, position);
                 }
-                self.release_cuts(cx);
                 if !(position.has_commit_beyond(cx.log(self.id)) && self.must_yield(cx, from, position, None))
                 {
                     self.note_compared(cx, from);
@@ -113,14 +107,13 @@ impl Leader {
         self.begin_streaming(cx, with, session, theirs);
         let (cutoffs, purged) = self.compare_deletions(cx, with, theirs);
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
-        let high_watermark = cx.log(id).committed();
-        let begin = FromLeader::Begin { history, epoch_start, high_watermark, cutoffs, purged, clean_before };
+        let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }
-        self.tell_high_watermark(cx, Progress::counts);
+        self.tell_high_watermark(cx);
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
@@ -161,7 +154,6 @@ impl Leader {
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
             (follower.matching, follower.feed, follower.deletions) = (None, Feed::None, None);
-            follower.cut = None;
             follower.is_compared = false;
         }
     }
@@ -194,10 +186,10 @@ impl Leader {
             .any(|f| f.live && f.replica_state == ReplicaState::Suspect && f.stranded_at >= Some(committed))
     }
 
-    /// The others, and any that is still catching up, hear it with their next batch.
-    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context, whom: impl Fn(&Progress) -> bool) {
+    /// To the followers that count. The others, and any that is still catching up, hear it with their next batch.
+    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
-        for follower in self.followers.iter_mut().filter(|follower| whom(follower)) {
+        for follower in self.followers.iter_mut().filter(|follower| follower.counts()) {
             if !self.waiting.is_empty() && follower.durability.high_watermark.synced < Some(high_watermark) {
                 follower.durability.high_watermark.owe(high_watermark, cx.now.at);
             }
@@ -216,14 +208,12 @@ impl Leader {
 impl Progress {
     fn open(&mut self, session: Session) {
         (self.matching, self.feed, self.deletions) = (None, Feed::None, Some(Deletions::new(session)));
-        self.cut = None;
         self.durability.forget();
         self.would_cut.take_if(|told_in| *told_in != session);
     }
 
     fn open_at(&mut self, session: Session, theirs: Position, log: &Log) {
         self.open(session);
-        self.shown = theirs.shows_to(log);
         (self.is_full, self.is_damaged) = (theirs.is_full, theirs.is_damaged || self.would_cut.is_some());
         // What we have deleted at those offsets were other records.
         self.deletions.take_if(|_| theirs.has_parted_from(log) && theirs.has_commit_beyond(log));

@@ -23,7 +23,7 @@ impl Leader {
             }
             _ => self.epoch_start,
         };
-        let from = inherited_end.max(log.committed()).max(self.pinned(cx));
+        let from = inherited_end.max(log.committed());
         (follower.is_full && follower.live && follower.is_in_sync() && from < log.end()).then_some(from)
     }
 

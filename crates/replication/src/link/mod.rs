@@ -10,9 +10,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
-use shoal_storage::Store;
 
 pub(crate) use answer_times::AnswerTimes;
 use frames::FrameWriter;
@@ -160,8 +159,7 @@ impl Links {
         self.peers.values().any(Peer::needs_review)
     }
 
-    pub fn flush(&mut self, now: Moment, store: &Store, outputs: &mut Vec<Output>) {
-        self.peers().for_each(|peer| peer.tell_own_sync(now, store.written(), store.synced()));
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
         outputs.extend(self.peers.values_mut().flat_map(Peer::take_frames));
     }

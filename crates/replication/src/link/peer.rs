@@ -11,7 +11,7 @@ use shoal_storage::Lsn;
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
-use super::confirmations::{Awaited, Owed, Pairing, Point};
+use super::confirmations::{Awaited, Owed, Point};
 use super::{FrameWriter, LinkId};
 use crate::Output;
 use crate::message::{FromFollower, FromLeader, Message, Session};
@@ -147,12 +147,6 @@ impl Peer {
         self.link.iter_mut().for_each(|link| link.awaited.add(Point { session, end }));
     }
 
-    pub(super) fn tell_own_sync(&mut self, now: Moment, written: Lsn, synced: Lsn) {
-        if let Some(news) = self.link.as_mut().and_then(|link| link.awaited.news(written, synced)) {
-            self.send_timed(now, &news, None);
-        }
-    }
-
     /// A message without a batch counts as one byte.
     fn send_timed(&mut self, now: Moment, message: &Message, batch: Option<&Batch>) {
         let Some(link) = &mut self.link else { return };
@@ -164,26 +158,23 @@ impl Peer {
     }
 
     /// Numbers a point that the peer has sent. With `None` we decline it.
-    pub fn owe(&mut self, point: Option<Point>) {
+    pub fn owe(&mut self, session: Option<Session>) {
         let Some(link) = &mut self.link else { return };
-        let number = link.owed.add(point);
-        if point.is_none() {
+        let number = link.owed.add(session);
+        if session.is_none() {
             link.outbox.message(&Message::Declined(number));
         }
     }
 
-    /// `pair` is told whether the peer has synced the point too.
-    pub fn confirm(&mut self, synced: Lsn, mut pair: impl FnMut(Point, bool) -> Pairing) {
+    pub fn confirm(&mut self, synced: Lsn, is_open: impl Fn(Session) -> bool) {
         let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
-        owed.settle(synced, |number, point, is_on_both| {
-            let pairing = pair(point, is_on_both);
-            if pairing == Pairing::Declined {
+        let count = owed.take(synced, |number, session| {
+            if !is_open(session) {
                 mark!("replication: a session ends between a batch and its confirmation");
                 outbox.message(&Message::Declined(number));
             }
-            pairing != Pairing::Waits
         });
-        owed.news().into_iter().for_each(|news| outbox.message(&news));
+        count.into_iter().for_each(|count| outbox.message(&Message::Confirmed(count)));
     }
 
     pub fn send_on_credit(&mut self, now: Moment, session: Session, message: FromLeader) {

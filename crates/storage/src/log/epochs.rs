@@ -36,8 +36,6 @@ pub struct Parting {
     pub earliest: Offset,
     /// It is later only if the other has a stretch there whose epoch it has forgotten, or had to guess.
     pub latest: Offset,
-    /// In the other log, another run has led in the epoch of this one's last record.
-    pub is_epoch_reused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,11 +161,6 @@ impl Log {
         Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.reign)
     }
 
-    /// Where the reign of the last record began, at the latest.
-    pub fn last_reign_began(&self) -> Offset {
-        self.reached().last().map_or(0, |it| it.first_batch)
-    }
-
     /// The largest epoch up to `epoch` that has records, and where they end.
     pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         let held = self.held();
@@ -207,14 +200,8 @@ impl Log {
         let earliest = earliest.max(0);
         let our_next_record = our_next.filter(|it| it.from == earliest).map_or(earliest, |it| it.first_batch);
         let unknown = their_next.filter(|it| it.from <= our_next_record);
-        let is_rival = |one: Reign, other: Reign| {
-            one.epoch == other.epoch && one.writer.zip(other.writer).is_some_and(|(one, other)| one != other)
-        };
         Parting {
             earliest,
-            is_epoch_reused: ours
-                .last()
-                .is_some_and(|last| other.beginnings.iter().any(|it| is_rival(it.reign, last.reign))),
             latest: unknown.map_or(earliest, |it| it.first_batch.min(other.end).max(earliest)),
         }
     }

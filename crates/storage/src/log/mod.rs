@@ -92,9 +92,6 @@ struct State {
     /// A checkpoint has it at its end.
     #[serde(skip)]
     provenance: Provenance,
-    /// Likewise.
-    #[serde(skip)]
-    waived_until: Offset,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -136,16 +133,6 @@ impl Log {
 
     pub fn committed(&self) -> Offset {
         self.state.committed
-    }
-
-    /// Records before this offset may be acknowledged without this log's knowing that they are committed.
-    pub fn waived_until(&self) -> Offset {
-        self.state.waived_until
-    }
-
-    /// While the log was in sync, no write beyond this was acknowledged.
-    pub fn acknowledged_within(&self) -> Offset {
-        self.waived_until().clamp(self.committed(), self.end())
     }
 
     pub fn stamp(&self) -> Option<LeaderEpoch> {
@@ -282,7 +269,6 @@ impl Log {
             | Change::Promise(_)
             | Change::Expect(_)
             | Change::Provenance(_)
-            | Change::Waive(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -338,10 +324,6 @@ impl Log {
             }
             Change::Adopt(transferred) => {
                 self.add_segments(transferred);
-                Vec::new()
-            }
-            Change::Waive(until) => {
-                self.state.waived_until = *until;
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),

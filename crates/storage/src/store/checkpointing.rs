@@ -170,7 +170,6 @@ impl Store {
                 .filter(|it| it.1 != Provenance::default())
                 .collect(),
             unerased_since_ms: self.erasures.since_ms_to_save(),
-            waivers: self.logs.iter().map(|(&id, log)| (id, log.waived_until())).collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

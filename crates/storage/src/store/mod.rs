@@ -252,13 +252,6 @@ impl Store {
         committed
     }
 
-    /// Sets [`Log::waived_until`].
-    pub fn waive(&mut self, id: PartitionId, until: Offset) {
-        if self.logs[&id].waived_until() != until {
-            self.record(id, Change::Waive(until));
-        }
-    }
-
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
     pub fn written(&self) -> Lsn {
         self.wal.written()
@@ -424,7 +417,6 @@ impl Store {
             | Change::Label(_)
             | Change::Match(_)
             | Change::Commit(_)
-            | Change::Waive(_)
             | Change::Purged(_)
             | Change::Promise(_)
             | Change::Expect(_)

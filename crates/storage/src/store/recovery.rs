@@ -91,7 +91,6 @@ impl Store {
             further_damage,
             provenances,
             unerased_since_ms,
-            waivers,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -132,8 +131,8 @@ impl Store {
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
-        let provenances = provenances.into_iter().map(|(id, it)| (id, Change::Provenance(it.into())));
-        for (id, change) in provenances.chain(waivers.into_iter().map(|(id, it)| (id, Change::Waive(it)))) {
+        for (id, provenance) in provenances {
+            let change = Change::Provenance(provenance.into());
             store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
         }
 

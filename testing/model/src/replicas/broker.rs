@@ -1,7 +1,6 @@
 //! What a broker does, as leader or follower, on the metadata it has applied.
 
-use super::pairs::{Pair, Shown};
-use super::state::{Leading, Purpose, Reign, Report, Set, Stamped, State, brokers};
+use super::state::{Leading, Reign, Report, Set, Stamped, State, brokers};
 use super::{Replicas, Rule};
 
 const SETS_OF_TWO_OR_MORE: [Set; 4] =
@@ -14,11 +13,9 @@ pub enum Step {
     Write,
     RaiseWatermark(u8),
     Propose(Set),
-    ProposeWith(u8, Purpose),
     HearRefusal,
     /// One write to the follower's log: a truncation, a record or the stamp. A crash may fall between any two.
     Follow(Stamped),
-    HearNotice(Pair),
     ReportUnasked,
 }
 
@@ -34,14 +31,7 @@ impl Replicas {
         if let Some(leading) = &me.leading {
             self.leader_steps(state, broker, leading, &mut offer);
         } else if let Some(reign) = self.followed_by(state, broker) {
-            let reign = &state.reigns[reign];
-            if !self.pairs || reign.cuts[broker] || reign.log.starts_with(&me.written.log) {
-                offer(Step::Follow(next_write(me.written, reign)));
-            }
-            self.next_pair(me, reign)
-                .filter(|_| self.pairs)
-                .into_iter()
-                .for_each(|it| offer(Step::HearNotice(it)));
+            offer(Step::Follow(next_write(me.written, &state.reigns[reign])));
         }
         if !self.keeps(Rule::ReportsAreOfTheEpoch) && state.may_report(broker) {
             offer(Step::ReportUnasked);
@@ -74,17 +64,6 @@ impl Replicas {
             }
         }
 
-        if let Some(pair) = self.pair_to_pin(&state.brokers[leader], &view, &reign)
-            && leading.proposed.is_none()
-        {
-            offer(Step::ProposeWith(pair.with, Purpose::Pin(pair)));
-        }
-        // The controller may elect a trusted follower anyway.
-        for b in brokers().filter(|&b| leading.proposed.is_none() && !view.is_trusted(b)) {
-            if self.makes_way(&view, &state.brokers[leader], &leading.shown, b) {
-                offer(Step::ProposeWith(b as u8, Purpose::MakeWay(b as u8)));
-            }
-        }
         if leading.proposed.is_some() {
             offer(Step::HearRefusal);
         } else if state.used.set_changes < self.set_changes {
@@ -120,8 +99,7 @@ impl Replicas {
         match (step, &mut me.leading, reign) {
             (Step::ApplyMetadata, ..) => self.apply_next_view(state, broker),
             (Step::Sync, ..) => me.synced = me.written,
-            (Step::Follow(written), ..) => me.write(written),
-            (Step::HearNotice(pair), ..) => me.pair = Some(pair),
+            (Step::Follow(written), ..) => me.written = written,
             (Step::ReportUnasked, ..) => self.report(state, broker),
             (Step::Write, _, Some(reign)) => {
                 me.written.log.push(view.epoch);
@@ -129,9 +107,7 @@ impl Replicas {
                 state.used.writes += 1;
             }
             (Step::RaiseWatermark(end), _, Some(reign)) => {
-                // All who count have reached the epoch's start, so a real one never stops short of that.
-                let end = if self.pairs { end.max(state.reigns[reign].start) } else { end };
-                (state.reigns[reign].watermark, me.pair) = (end, None);
+                state.reigns[reign].watermark = end;
                 if self.keeps(Rule::WinnersHoldTheWatermark) {
                     me.needed = Some((view.epoch, end));
                 }
@@ -139,14 +115,7 @@ impl Replicas {
             (Step::Propose(set), Some(leading), _) => {
                 leading.proposed = Some(set);
                 if self.would_accept(set, &view, &latest) {
-                    state.proposal = Some((set, Purpose::Vouch));
-                }
-            }
-            (Step::ProposeWith(other, purpose), Some(leading), _) => {
-                let set = [0, 1, 2].map(|b| b == broker || b == usize::from(other));
-                leading.proposed = Some(set);
-                if self.would_accept(set, &view, &latest) {
-                    state.proposal = Some((set, purpose));
+                    state.proposal = Some(set);
                 }
             }
             (Step::HearRefusal, Some(leading), _) if view.version == latest.version => {
@@ -170,26 +139,17 @@ impl Replicas {
     }
 
     pub(super) fn apply_next_view(&self, state: &mut State, broker: usize) {
-        let (old, last) = (state.view_of(broker), state.reign_of(broker).map(|place| state.reigns[place]));
+        let old = state.view_of(broker);
         state.brokers[broker].applied += 1;
         let (new, is_registered) = (state.view_of(broker), state.is_registered(broker));
         let me = &mut state.brokers[broker];
 
-        if let Some(last) =
-            last.filter(|_| me.leading.is_some() && new.cuts_uncommitted_tail && new.epoch > old.epoch)
-        {
-            me.write(Stamped { log: last.log.prefix(last.start.max(last.watermark)), ..me.written });
-        }
-        if new.leader.is_none() && !new.is_trusted(broker) && self.keeps(Rule::SuspectsForgetPairs) {
-            me.is_excused |= me.pair.take().is_some();
-        }
         me.leading = me.leading.filter(|_| new.epoch == old.epoch);
         me.needed = me.needed.filter(|_| new.leader.is_none() || new.is_led_by(broker));
         if let Some(leading) = &mut me.leading {
             leading.proposed = leading.proposed.filter(|_| new.version == old.version);
             for restarted in brokers().filter(|&b| new.incarnations[b] != old.incarnations[b]) {
                 leading.progress[restarted].take_if(|_| self.keeps(Rule::ProgressIsOfAnIncarnation));
-                leading.shown[restarted] = Shown::Nothing;
             }
         } else if new.is_led_by(broker) && is_registered && !me.damaged {
             me.leading = Some(Leading::default());
@@ -201,15 +161,7 @@ impl Replicas {
             });
             me.written.stamp = new.epoch;
             let log = me.written.log;
-            let (leader, run) = if self.pairs { (broker as u8, me.incarnation) } else { (0, 0) };
-            state.reigns.push(Reign {
-                epoch: new.epoch,
-                leader,
-                run,
-                start: log.end(),
-                log,
-                ..Reign::default()
-            });
+            state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, watermark: 0 });
             state.reigns.sort_by_key(|reign| reign.epoch);
         }
     }

@@ -1,7 +1,6 @@
 //! What the controller may commit. Each step adds one view to the metadata log.
 
-use super::pairs::Pair;
-use super::state::{Purpose, ReplicaState, Set, Stamped, State, View, brokers};
+use super::state::{ReplicaState, Set, State, View, brokers};
 use super::{Replicas, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -11,17 +10,9 @@ pub enum Step {
     Drop(usize),
     RecordGone(usize),
     Accept(Set),
-    Pin(Pair),
     BeginLeaderlessEpoch,
     ElectTrusted(usize),
     ElectByReports(usize),
-    MakeWay(usize),
-    Renew {
-        cuts_uncommitted_tail: bool,
-    },
-    Force(usize),
-    /// A replica that is out of sync is removed, loses its log, and is added again.
-    MoveAwayAndBack(usize),
 }
 
 impl Replicas {
@@ -29,16 +20,8 @@ impl Replicas {
         let view = state.latest();
         let may_elect = state.used.elections < self.elections;
         let may_change_set = state.used.set_changes < self.set_changes;
-        match state.proposal {
-            Some((_, Purpose::Pin(pair))) => offer(Step::Pin(pair)),
-            Some((_, Purpose::MakeWay(broker))) if may_elect => offer(Step::MakeWay(broker.into())),
-            Some((set, Purpose::Vouch)) if may_change_set => offer(Step::Accept(set)),
-            _ => {}
-        }
-        if may_elect && self.renewals && view.leader.is_some() {
-            [false, true]
-                .into_iter()
-                .for_each(|cuts_uncommitted_tail| offer(Step::Renew { cuts_uncommitted_tail }));
+        if let Some(set) = state.proposal.filter(|_| may_change_set) {
+            offer(Step::Accept(set));
         }
         if may_elect && view.leader.is_some() {
             offer(Step::BeginLeaderlessEpoch);
@@ -62,19 +45,13 @@ impl Replicas {
                 offer(Step::ElectTrusted(broker));
             }
             if may_elect && view.leader.is_none() && !view.is_trusted(broker) && self.wins(state, broker) {
-                offer(Step::ElectByReports(self.outranking_outsider(state, broker).unwrap_or(broker)));
-            }
-            if may_elect && self.overrides && view.leader.is_none() && broker < self.live {
-                offer(Step::Force(broker));
-            }
-            if state.used.moves < self.moves && !view.is_member(broker) && view.leader.is_some() {
-                offer(Step::MoveAwayAndBack(broker));
+                offer(Step::ElectByReports(broker));
             }
         }
     }
 
     /// The winner need not have the furthest log, so any that has what every other needs may win.
-    pub(super) fn wins(&self, state: &State, broker: usize) -> bool {
+    fn wins(&self, state: &State, broker: usize) -> bool {
         let view = state.latest();
         let members = || brokers().filter(|&b| view.is_member(b));
         let Some(mine) = state.reports[broker].filter(|_| view.is_member(broker)) else { return false };
@@ -83,14 +60,7 @@ impl Replicas {
         let are_enough = members().all(|b| is_covered(b) || view.gone[b])
             || covered().any(|b| view.is_trusted(b))
             || covered().count() >= 2 && !self.keeps(Rule::EveryMemberReports);
-        let reaches_pin = mine.reach.1 >= view.pin.1 || !self.keeps(Rule::WinnersReachThePin);
-        // Elections always wait for the others too, but the promises do not rest on that.
-        let has_heard_all =
-            !self.all_may_forget || brokers().all(|b| state.reports[b].is_some() || view.gone[b]);
-        are_enough
-            && reaches_pin
-            && has_heard_all
-            && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
+        are_enough && (covered().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk))
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
@@ -130,7 +100,6 @@ impl Replicas {
                 if old.is_led_by(broker) || is_news && self.keeps(Rule::DamageEndsTheEpoch) {
                     new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
                 }
-                self.void_pairs(&mut new, Rule::DamageVoidsPairs);
             }
             Step::RecordGone(broker) => {
                 (new.gone[broker], state.brokers[broker].forgetful) = (true, true);
@@ -146,42 +115,8 @@ impl Replicas {
                 state.proposal = None;
                 state.used.set_changes += 1;
             }
-            Step::Pin(pair) => {
-                self.pin(state, &mut new, pair);
-                state.proposal = None;
-            }
-            Step::Renew { cuts_uncommitted_tail } => {
-                new.begin_epoch(old.leader);
-                new.cuts_uncommitted_tail = cuts_uncommitted_tail;
-                self.void_pairs(&mut new, Rule::RenewalVoidsPairs);
-                state.used.elections += 1;
-            }
-            Step::MakeWay(broker) => {
-                new.replica_states[broker] = ReplicaState::Trusted;
-                new.begin_epoch(Some(broker as u8));
-                self.void_pairs(&mut new, Rule::MakingWayVoidsPairs);
-                state.used.elections += 1;
-            }
-            Step::Force(broker) => {
-                brokers().for_each(|b| new.suspect(b));
-                new.replica_states[broker] = ReplicaState::Trusted;
-                new.begin_epoch(Some(broker as u8));
-                (new.pairs_from, new.pin) = (new.epoch, (new.epoch, 0));
-                state.forced_in = new.epoch;
-                state.used.elections += 1;
-            }
-            Step::MoveAwayAndBack(broker) => {
-                new.begin_epoch(old.leader);
-                self.void_pairs(&mut new, Rule::RemovalVoidsPairs);
-                let it = &mut state.brokers[broker];
-                (it.written, it.synced) = (Stamped::default(), Stamped::default());
-                (it.leading, it.needed, it.pair, it.applied) = (None, None, None, state.views.end());
-                state.used.moves += 1;
-            }
             Step::BeginLeaderlessEpoch => new.begin_epoch(None),
             Step::ElectTrusted(broker) | Step::ElectByReports(broker) => {
-                state.has_outvoted |=
-                    self.all_may_forget && !old.is_trusted(broker) && state.outvotes(broker);
                 new.replica_states[broker] = ReplicaState::Trusted;
                 new.begin_epoch(Some(broker as u8));
                 state.used.elections += 1;
@@ -194,14 +129,8 @@ impl Replicas {
         if new.epoch != old.epoch && self.keeps(Rule::ReportsAreOfTheEpoch) {
             state.reports = [None; 3];
         }
-        state.proposal = state.proposal.filter(|&(set, _)| self.would_accept(set, &old, &new));
+        state.proposal = state.proposal.filter(|&set| self.would_accept(set, &old, &new));
         state.views.push(new);
-    }
-
-    fn void_pairs(&self, view: &mut View, by: Rule) {
-        if self.pairs && self.keeps(by) {
-            view.pairs_from = view.epoch;
-        }
     }
 }
 
@@ -214,6 +143,6 @@ impl View {
 
     fn begin_epoch(&mut self, leader: Option<u8>) {
         self.epoch += 1;
-        (self.leader, self.cuts_uncommitted_tail) = (leader, false);
+        self.leader = leader;
     }
 }

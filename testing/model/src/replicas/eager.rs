@@ -18,7 +18,6 @@ impl Replicas {
                 self.report(state, broker);
             }
         }
-        self.exchange_pairs(state);
         self.deliver_acks(state);
 
         let oldest = state.brokers.iter().map(|broker| broker.applied).min().unwrap_or(0);
@@ -54,11 +53,7 @@ impl Replicas {
                 if broker == leader || follows {
                     let held = if self.keeps(Rule::AcksAwaitTheSync) { it.synced } else { it.written };
                     let end = held.log.agreement(&it.written.log);
-                    let mut ack = Progress { end, stamped: held.stamp == reign.epoch, damaged: it.damaged };
-                    if self.pairs && broker != leader && self.keeps(Rule::AcksAwaitTheNotice) {
-                        let pair = it.pair.filter(|pair| pair.epoch == reign.epoch);
-                        (ack.end, ack.stamped) = (pair.map_or(0, |pair| pair.end), pair.is_some());
-                    }
+                    let ack = Progress { end, stamped: held.stamp == reign.epoch, damaged: it.damaged };
                     // After a cut, the follower opens a new session.
                     let earlier = leading.progress[broker].filter(|earlier| earlier.damaged == ack.damaged);
                     leading.progress[broker] = earlier.max(Some(ack));

@@ -10,12 +10,8 @@ pub enum Step {
     CrashProcess,
     RollBack(Stamped),
     ReplaceDisk,
-    /// A follower's machine is put back with its memory, to before its last record.
-    Revert,
     FindDamage,
-    CutDamage {
-        end: u8,
-    },
+    CutDamage { end: u8 },
 }
 
 impl Replicas {
@@ -37,9 +33,6 @@ impl Replicas {
         }
         if state.used.replacements < self.replacements {
             offer(Step::ReplaceDisk);
-        }
-        if state.used.reverts < self.reverts && me.needed.is_none() && !me.written.log.is_empty() {
-            offer(Step::Revert);
         }
         if state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
             offer(Step::FindDamage);
@@ -80,12 +73,6 @@ impl Replicas {
                 (me.synced, me.forgetful, me.applied) = (Stamped::default(), true, 0);
                 state.used.replacements += 1;
             }
-            Step::Revert => {
-                me.write(Stamped { log: me.written.log.prefix(me.written.log.end() - 1), ..me.written });
-                (me.synced, me.is_excused) = (me.written, true);
-                state.used.reverts += 1;
-                return;
-            }
             Step::FindDamage => {
                 me.damages += 1;
                 (me.damaged, me.forgetful) = (true, true);
@@ -97,7 +84,7 @@ impl Replicas {
                 (me.synced, me.damaged) = (Stamped { stamp, log: me.written.log.prefix(end) }, false);
             }
         }
-        (me.written, me.pair) = (me.synced, None);
+        me.written = me.synced;
         let is_in_doubt = match step {
             Step::RollBack(_) => self.keeps(Rule::MemosAreCompared),
             step => matches!(step, Step::Crash | Step::ReplaceDisk),
@@ -129,11 +116,6 @@ impl Replicas {
             let is_suspect = view.replica_states[broker] == ReplicaState::Suspect
                 && self.keeps(Rule::ForgetfulWhileSuspect);
             it.forgetful &= !is_recorded || is_suspect || view.gone[broker];
-            // A reverted leader may vouch for it.
-            it.is_excused |= self.reverts > 0 && !view.is_member(broker);
-        }
-        for reign in state.reigns.iter_mut().filter(|it| it.epoch < state.forced_in) {
-            (reign.watermark, reign.pinned) = (0, 0);
         }
     }
 }

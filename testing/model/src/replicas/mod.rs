@@ -10,7 +10,6 @@ mod broker;
 mod controller;
 mod eager;
 mod faults;
-mod pairs;
 mod state;
 
 use stateright::{Model, Property};
@@ -79,42 +78,6 @@ pub enum Rule {
     CutClearsTheStamp,
     /// The assumption: a disk counts as forgetful past its registration, for as long as it is Suspect.
     ForgetfulWhileSuspect,
-    /// A leader tells its followers only what it has synced...
-    NoticeAwaitsTheSync,
-    /// ...and they confirm no more than it has told them.
-    AcksAwaitTheNotice,
-    /// A leader has no log cut while the pair of another trusted follower may rest on it.
-    CutsSpareThePairs,
-    /// It has a trusted follower cut into its pair only if the other replica of that pair denies having committed it.
-    PairsMayBeCommitted,
-    /// Nor does it cut a restarted follower whose log outranks its own, unless a trusted replica denies that. It makes way for either.
-    SoMayTheTailsOfTheRestarted,
-    /// A pair is pinned only while the same run of the other replica is on record...
-    PairsAreWithARun,
-    /// ...if it is not void...
-    VoidPairsAreNotPinned,
-    /// ...and once the leader has synced its stamp.
-    PinAwaitsTheStamp,
-    /// A pin leaves only the pair in sync...
-    PinDropsTheRest,
-    /// ...and the other replica as a suspect, if there has been an epoch in between.
-    PinSuspectsAfterAGap,
-    /// Pairs are voided by a renewal...
-    RenewalVoidsPairs,
-    /// ...by the removal of a replica...
-    RemovalVoidsPairs,
-    /// ...by making way for a follower that was not trusted...
-    MakingWayVoidsPairs,
-    /// ...and by damage.
-    DamageVoidsPairs,
-    /// A replica that is not trusted forgets its pair before it reports.
-    SuspectsForgetPairs,
-    /// A replica that is out of sync wins an election among suspects if it outranks them...
-    OutsidersMayWin,
-    /// ...unless its stamp is from before the last pin.
-    PinVoidsOutsiders,
-    /// Nobody wins whose log ends before the last pin.
-    WinnersReachThePin,
 }
 
 /// The model, and how far to explore it. It begins with broker 0 leading two or three in-sync replicas, and no
@@ -140,16 +103,6 @@ pub struct Replicas {
     /// Restarts with a new disk. They may leave no member that remembers.
     pub replacements: u8,
     pub damages: u8,
-    /// Whether followers keep [pairs](pairs). All that follows needs them.
-    pub pairs: bool,
-    /// Machines that are put back with their memory.
-    pub reverts: u8,
-    pub moves: u8,
-    /// Whether a renewal of the epoch, or an operator's override, may take the place of an election.
-    pub renewals: bool,
-    pub overrides: bool,
-    /// Lifts the assumption that a member remembers.
-    pub all_may_forget: bool,
     pub without: Option<Rule>,
 }
 
@@ -176,18 +129,14 @@ impl Model for Replicas {
 
     fn init_states(&self) -> Vec<State> {
         let most_in_sync = if self.third_begins_out { 2 } else { self.live };
-        let mut states: Vec<State> =
-            (2..=most_in_sync).map(|members| State::first(members, self.pairs)).collect();
+        let mut states: Vec<State> = (2..=most_in_sync).map(State::first).collect();
         states.iter_mut().for_each(|state| self.take_backups(state));
         states
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         // A loss shows only between two leaders, so there is nothing to find once the last is alone.
-        if state.used.elections == self.elections
-            && !state.has_a_lagging_leader()
-            && !(self.pairs && state.has_an_unsettled_leader())
-        {
+        if state.used.elections == self.elections && !state.has_a_lagging_leader() {
             return;
         }
         self.controller_steps(state, |step| steps.push(Step::Controller(step)));
@@ -207,31 +156,11 @@ impl Model for Replicas {
         self.take_eager_steps(&mut state);
         self.end_forgetfulness(&mut state);
         self.take_backups(&mut state);
-        (self.all_may_forget || state.has_a_member_that_remembers()).then_some(state)
+        state.has_a_member_that_remembers().then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let covered = Property::always("a lone replica can serve what was committed", |it: &Self, state| {
-            !it.pairs || state.pairs_cover_what_was_committed()
-        });
-        if self.reverts > 0 {
-            return vec![Property::always("no member cuts what was committed", |_, state: &State| {
-                state.members_keep_what_was_committed()
-            })];
-        } else if self.all_may_forget {
-            return vec![Property::always("no copy is outvoted", |_, state: &State| !state.has_outvoted)];
-        }
         vec![
-            covered,
-            Property::always("members have synced what is pinned", |_, state: &State| {
-                state.members_have_synced_what_is_pinned()
-            }),
-            Property::always("what is pinned cannot be outranked", |it: &Self, state| {
-                !it.pairs || it.pins_cannot_be_outranked(state)
-            }),
-            Property::always("somebody wins once all have reported", |it: &Self, state| {
-                !it.pairs || it.can_elect(state)
-            }),
             Property::always("one leader an epoch", |_, state: &State| state.has_one_leader_an_epoch()),
             Property::always("leaders hold what was acknowledged or read", |_, state: &State| {
                 state.leaders_hold_what_was_committed()

@@ -3,7 +3,6 @@
 use std::array;
 use std::ops::Range;
 
-use super::pairs::{Pair, Shown};
 use crate::list::List;
 
 pub fn brokers() -> Range<usize> {
@@ -43,12 +42,6 @@ pub struct View {
     pub gone: Set,
     /// How many of each broker's damages have been recorded.
     pub damages: [u8; 3],
-    /// Pairs from before this epoch are void.
-    pub pairs_from: u8,
-    /// The last epoch whose leader had its pair pinned, or was forced, and the end of that pair.
-    pub pin: (u8, u8),
-    /// The epoch is a renewal, as which its leader cuts what it has not committed.
-    pub cuts_uncommitted_tail: bool,
 }
 
 /// A replica's log, with the last epoch whose start it has reached.
@@ -73,23 +66,18 @@ pub struct Broker {
     pub leading: Option<Leading>,
     /// While it leads, and until it next follows: a log that reaches so far holds all that was committed.
     pub needed: Option<Reach>,
-    /// Only in memory.
-    pub pair: Option<Pair>,
     pub damages: u8,
     /// It has found damage and not yet cut it off. Meanwhile it neither leads nor reports, and follows
     /// only as a member whose damage is on record.
     pub damaged: bool,
     /// It lost synced writes or was given up, and the cluster has not yet made up for that. No rule may read this.
     pub forgetful: bool,
-    /// Its pair need not cover what was committed. No rule may read this either.
-    pub is_excused: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Leading {
     pub progress: [Option<Progress>; 3],
     pub proposed: Option<Set>,
-    pub shown: [Shown; 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,30 +88,14 @@ pub struct Progress {
     pub damaged: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Purpose {
-    Vouch,
-    Pin(Pair),
-    MakeWay(u8),
-}
-
 /// All that one leader has written and committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reign {
     pub epoch: u8,
-    /// Both are zero in a model without pairs.
-    pub leader: u8,
-    pub run: u8,
     pub start: u8,
     pub log: Log,
     /// Starts at zero. One heard from the last leader could only make joining harder.
     pub watermark: u8,
-    /// How far the leader has said that it has synced.
-    pub notice: Option<u8>,
-    /// Whom it has told to cut their logs.
-    pub cuts: Set,
-    /// What it serves without a follower.
-    pub pinned: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -143,8 +115,6 @@ pub struct Used {
     pub absentees: u8,
     pub rollbacks: u8,
     pub replacements: u8,
-    pub reverts: u8,
-    pub moves: u8,
     pub damages: u8,
 }
 
@@ -152,14 +122,10 @@ pub struct Used {
 pub struct State {
     pub brokers: [Broker; 3],
     /// From the oldest that a broker stands at to the controller's own.
-    pub views: List<View, 14>,
+    pub views: List<View, 12>,
     pub reigns: List<Reign, 6>,
     /// A proposal on its way that the controller would accept.
-    pub proposal: Option<(Set, Purpose)>,
-    /// An election has given up a committed record that a replica still had.
-    pub has_outvoted: bool,
-    /// Nothing is promised of the epochs before an override.
-    pub forced_in: u8,
+    pub proposal: Option<Set>,
     pub reports: [Option<Report>; 3],
     pub used: Used,
 }
@@ -179,20 +145,17 @@ impl View {
 }
 
 impl State {
-    pub fn first(members: usize, pairs: bool) -> Self {
+    pub fn first(members: usize) -> Self {
         let mut state = Self::default();
         let replica_states =
             array::from_fn(|b| if b < members { ReplicaState::Trusted } else { ReplicaState::Behind });
         state.views.push(View { epoch: 1, leader: Some(0), replica_states, ..View::default() });
-        state.reigns.push(Reign { epoch: 1, notice: Some(0), ..Reign::default() });
+        state.reigns.push(Reign { epoch: 1, ..Reign::default() });
         for broker in &mut state.brokers {
             (broker.written.stamp, broker.synced.stamp) = (1, 1);
         }
-        for follower in state.brokers[1..].iter_mut().filter(|_| pairs) {
-            follower.pair = Some(Pair { epoch: 1, end: 0, with: 0, run: 0 });
-        }
         let progress = [Some(Progress { end: 0, stamped: true, damaged: false }); 3];
-        state.brokers[0].leading = Some(Leading { progress, ..Leading::default() });
+        state.brokers[0].leading = Some(Leading { progress, proposed: None });
         state.brokers[0].needed = Some((1, 0));
         state
     }
@@ -244,7 +207,7 @@ impl State {
 
     pub fn leaders_hold_what_was_committed(&self) -> bool {
         self.reigns.iter().enumerate().all(|(place, old)| {
-            let committed = old.log.prefix(old.watermark.max(old.pinned));
+            let committed = old.log.prefix(old.watermark);
             self.reigns[place + 1..].iter().all(|new| new.log.starts_with(&committed))
         })
     }

@@ -125,9 +125,6 @@ async fn storm(sim: Sim) {
         if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
             sim.go_unattended().await;
         }
-        if sim.roll(|dice| dice.chance(0.55)) {
-            sim.take_one_round().await;
-        }
     }
     let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
@@ -144,10 +141,6 @@ async fn storm(sim: Sim) {
         .await;
     load.disperse().await;
     sim.audit().await;
-    // What follows seldom strikes just after a write, which only matters with one round.
-    if sim.roll(|dice| dice.chance(0.4)) {
-        sim.take_one_round().await;
-    }
     if sim.roll(|dice| dice.chance(0.25)) {
         return disaster::strike(&sim).await;
     }

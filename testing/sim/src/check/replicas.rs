@@ -45,14 +45,6 @@ impl World {
                         "broker {broker} is trusted with {partition} up to {has}, but clients know of {needs}"
                     );
                 }
-                let pinned = image.election_history(id).and_then(|it| it.pin).map_or(0, |(_, end)| end);
-                let sure = process.data.replicas().paired(id).map(|end| end.max(log.committed()).max(pinned));
-                if let Some(sure) = sure.filter(|&sure| sure < needs) {
-                    broken!(
-                        Durability,
-                        "left alone, broker {broker} could serve {partition} up to {sure}, but clients know of {needs}"
-                    );
-                }
                 if let Some((offset, epoch)) =
                     ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
                     && !agrees(log.epoch_at(offset), epoch, ledger.was_ever_compacted(&partition))

@@ -3,7 +3,7 @@
 //! - An acknowledged record that some disk still held is served at its offset, or lies in a set-aside file.
 //! - The metadata shows every such file.
 //! - If an acknowledged record is not served, a loss alarm is open. The exception is a disk that was rolled back
-//!   and that nothing contradicts: no broker can know of that loss, unless it knows that the record may be acknowledged.
+//!   and that nothing contradicts: no broker can know of that loss, unless it knows the record to be committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub struct Survivors {
     acknowledged: BTreeMap<PartitionId, BTreeSet<Placed>>,
     /// The brokers that had a replica when the disaster struck.
     replicas: BTreeMap<PartitionId, Vec<BrokerId>>,
-    /// What each broker's last disk held when it was mounted, and whether it knew that that may be acknowledged.
+    /// What each broker's last disk held when it was mounted, and whether it knew that to be committed.
     held: BTreeMap<BrokerId, BTreeMap<Placed, bool>>,
     /// The run itself has taken away the last copy of these.
     taken_away: BTreeSet<Placed>,
@@ -164,13 +164,13 @@ impl Survivors {
     }
 }
 
-/// The records that a restart would find in the broker's log, each with whether the log says that it may be acknowledged.
+/// The records that a restart would find in the broker's log, each with whether it is known to be committed.
 fn in_log(sim: &Sim, broker: BrokerId, id: PartitionId) -> BTreeMap<Placed, bool> {
     let disk = logs_of(sim, broker);
     let mut store = Store::recover_with(&disk, sim.world().setup.storage).expect("a sound disk recovers");
     let mut found = BTreeMap::new();
     let Some(log) = store.log(id) else { return found };
-    let (mut position, committed, end) = (log.start(), log.acknowledged_within(), log.end());
+    let (mut position, committed, end) = (log.start(), log.committed(), log.end());
     while position < end {
         for batch in read(&mut store, &disk, id, position, end).expect("the disk is sound") {
             found.extend(records_in(&batch).into_iter().map(|placed| (placed, placed.0 < committed)));

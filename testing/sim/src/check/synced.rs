@@ -1,5 +1,5 @@
 //! The other half of the rule in `replicas`: what a trusted replica must hold, it must hold on its disk. That disk
-//! must also say of every acknowledged record that it may have been, or the replica would give it up without an alarm.
+//! must also say that every acknowledged record is committed, or the replica could not serve them if it were left alone.
 //!
 //! A replica that acknowledges too early loses nothing unless every copy loses power within that moment. So this
 //! check cuts the power of a copy of each disk, just as a client hears that its write is safe.
@@ -43,7 +43,7 @@ impl World {
             disk.cut_power(dice.seed());
             let store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
             let log = store.log(id).filter(|log| !log.is_damaged());
-            let (has, knows) = log.map_or((0, 0), |log| (log.end(), log.acknowledged_within()));
+            let (has, knows) = log.map_or((0, 0), |log| (log.end(), log.committed()));
             if has < needs {
                 broken!(
                     Durability,
@@ -53,7 +53,7 @@ impl World {
             if knows < acknowledged {
                 broken!(
                     Durability,
-                    "after a power cut broker {broker} would raise an alarm for {partition} only up to {knows}, but {acknowledged} records are acknowledged"
+                    "after a power cut broker {broker} could serve {partition} only up to {knows}, but {acknowledged} records are acknowledged"
                 );
             }
             self.tally.add("disk: copies checked after an acknowledgement", 1);

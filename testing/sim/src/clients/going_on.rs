@@ -31,10 +31,6 @@ impl Sim {
         self.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
     }
 
-    pub async fn take_one_round(&self) {
-        self.configure_cluster(&[("one.round.acks.enable", true.to_string())]).await;
-    }
-
     /// Asks a running broker once, as `shoal gone` does.
     pub async fn say_gone(&self, broker: BrokerId) -> Result<(), Trouble> {
         info!("* b{broker} is said to be gone");

@@ -47,11 +47,10 @@ fn one_of_two_copies_leads_alone_once_the_other_is_gone() {
 /// C is dropped, and no write follows. So it has all that the two members have forgotten.
 #[test]
 fn two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them() {
-    apart_in_either_mode(async |sim| {
+    apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let old = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
-        let_word_spread(sim).await;
         drop_follower(sim, &partition, C).await;
         blackout(sim);
         old.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
@@ -68,11 +67,10 @@ fn two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them() {
 #[test]
 fn a_process_that_crashes_counts_at_once_beside_machines_that_never_return() {
     for survivor in [A, B] {
-        apart_in_either_mode(async move |sim| {
+        apart(async move |sim| {
             sim.keep_memos_of_logs();
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let last = producer.write().await;
-            let_word_spread(sim).await;
             sim.crash(survivor);
             [A, B, C].into_iter().filter(|&it| it != survivor).for_each(|broker| sim.cut_power(broker));
             for _ in 0..2 {

@@ -122,8 +122,10 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
                 Vec::from_iter(all.filter(|(name, _)| name.starts_with("set-aside.")))
             };
             let before = kept();
-            let ending = if quiet_for.is_zero() { last_write_set_aside(sim) } else { ".t-0.1-2.committed" };
-            assert!(matches!(&before[..], [(name, 1..)] if name.ends_with(ending)), "{before:?}");
+            assert!(
+                matches!(&before[..], [(name, 1..)] if name.ends_with(".t-0.1-2.committed")),
+                "{before:?}"
+            );
             sim.cut_power(C);
             sim.start(C);
             sim.settle().await;
@@ -136,7 +138,7 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
 /// C reports from an empty disk, which says nothing of what its own disk holds.
 #[test]
 fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
-    apart_in_either_mode(async |sim| {
+    apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
@@ -150,7 +152,7 @@ fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
 
         sim.restore(&unmounted, Drive::BOTH);
         sim.start(C);
-        let files = || files_set_aside_unbeknown(sim, C);
+        let files = || sim.image().broker(C).unwrap().set_aside.unconfirmed_files;
         sim.expect(FAILOVER, "C sets the record aside", || files() == 1).await;
     });
 }

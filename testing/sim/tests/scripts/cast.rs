@@ -20,9 +20,6 @@ pub const FAILOVER: Duration = secs(15);
 /// Longer than any patience in a broker, so what has not happened by then will not.
 pub const FOR_GOOD: Duration = secs(20);
 
-/// By then every replica has synced that a write is committed.
-pub const WORD_SPREADS: Duration = ms(50);
-
 /// Five voters besides A, B and C, so that what befalls a replica leaves the controller alone.
 pub fn apart(story: impl AsyncFnOnce(&Sim) + 'static) {
     apart_on(Setup::of(8), story);
@@ -71,13 +68,9 @@ pub async fn committed_unbeknown(
 ) -> Offset {
     let leader = sim.leader_of(partition).unwrap();
     let offset = sim.log_of(leader, partition).unwrap().end;
-    if sim.image().settings().takes_one_round() {
-        producer.write().await;
-    } else {
-        followers.iter().for_each(|&it| sim.hang_disk(it, Drive::Logs));
-        producer.enqueue(1).await;
-        producer.work_for(ms(50)).await;
-    }
+    followers.iter().for_each(|&it| sim.hang_disk(it, Drive::Logs));
+    producer.enqueue(1).await;
+    producer.work_for(ms(50)).await;
     sim.cut_one_way(&[leader], followers);
     followers.iter().for_each(|&it| sim.repair_disk(it, Drive::Logs));
     sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
@@ -132,37 +125,6 @@ pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) 
         .with_replication_factor(2);
     let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
     sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
-}
-
-/// As [`apart`], under the defaults and with one round for each write.
-pub fn apart_in_either_mode(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
-    apart(story.clone());
-    apart_in_one_round(story);
-}
-
-pub fn apart_in_one_round(story: impl AsyncFnOnce(&Sim) + 'static) {
-    apart(async move |sim| {
-        sim.take_one_round().await;
-        story(sim).await;
-    });
-}
-
-/// Files of a record that was committed unbeknown to the broker. With one round it may have been acknowledged, which raises an alarm.
-pub fn files_set_aside_unbeknown(sim: &Sim, broker: BrokerId) -> u32 {
-    let files = sim.image().broker(broker).unwrap().set_aside.clone();
-    if sim.image().settings().takes_one_round() { files.committed_files } else { files.unconfirmed_files }
-}
-
-/// Waits until every disk knows that the last acknowledged write is committed, if they do not yet.
-pub async fn let_word_spread(sim: &Sim) {
-    if sim.image().settings().takes_one_round() {
-        sim.sleep(WORD_SPREADS).await;
-    }
-}
-
-/// How the name of the file ends, if a broker went down just as offset 1 of `t` was acknowledged. Both raise an alarm.
-pub fn last_write_set_aside(sim: &Sim) -> &'static str {
-    if sim.image().settings().takes_one_round() { ".t-0.1-2.uncertain" } else { ".t-0.1-2.committed" }
 }
 
 /// As [`apart`], once in each [`Way`].

@@ -168,7 +168,7 @@ fn a_removed_log_stays_until_the_leader_has_said_that_it_has_those_records() {
 /// A's disk has a longer history that was lost, and wins while B's is not mounted. So no election has given up B's record.
 #[test]
 fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
-    apart_in_either_mode(async |sim| {
+    apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let lead_from = async |backup| {
             [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
@@ -185,7 +185,6 @@ fn a_leader_on_an_old_disk_yields_to_a_disk_that_is_mounted_late() {
         let long = sim.copy_disks(A);
         lead_from(&short).await;
         assert_eq!(sim.producer(&partition).await.write().await, 1);
-        let_word_spread(sim).await;
         let (acknowledged, unmounted) = (batch_at(sim, B, &partition, 1), sim.copy_disks(B));
         lead_from(&long).await;
         sim.restore(&unmounted, &[Drive::Logs]);

@@ -1,5 +1,5 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
-//! When one passes, take its mark away, and bring its entry in the WAL and the README's known issues up to date.
+//! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
 use shoal_sim::{
     BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
@@ -150,34 +150,4 @@ fn sometimes_in_time() {
         let what = "a leader whose journal is late most of the time is replaced";
         sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
     });
-}
-
-/// B is reverted and elected. A has the last write, but has restarted with a full disk, and so cannot lead in its place.
-async fn revert_beside_a_full_holder(sim: &shoal_sim::Sim) {
-    let (partition, mut producer) = written(sim, "t", &[A, B]).await;
-    let snapshot = sim.copy_disks(B);
-    let last = producer.write().await;
-    sim.waive_all();
-    sim.filter(&sim.all_but(&[B]), &[B], shoal_sim::Cut::Udp);
-    sim.revert(&snapshot);
-    sim.crash(A);
-    sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
-    sim.fill_disk(A, shoal_sim::Drive::Logs, 0);
-    sim.start(A);
-    sim.sleep(ms(1000)).await;
-    sim.heal();
-    sim.settle().await;
-    let is_kept = [A, B].iter().all(|&it| sim.log_of(it, &partition).unwrap().end > last);
-    assert!(is_kept, "the last write outlasts a reverted leader");
-}
-
-#[test]
-#[should_panic(expected = "the last write outlasts a reverted leader")]
-fn reverted_leader_cuts_the_last_writes() {
-    apart_in_one_round(revert_beside_a_full_holder);
-}
-
-#[test]
-fn with_two_rounds_a_reverted_leader_yields_to_a_full_holder() {
-    apart(revert_beside_a_full_holder);
 }

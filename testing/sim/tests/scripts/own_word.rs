@@ -101,7 +101,7 @@ fn a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach() {
 /// record that they lack was read so late that B does not know it to be committed.
 #[test]
 fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
-    apart_in_either_mode(async |sim| {
+    apart(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
@@ -120,7 +120,10 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
         sim.expect(FAILOVER, "a copy that lacks the record leads", is_outvoted).await;
 
         sim.heal();
-        sim.expect(FAILOVER, "B sets the record aside", || files_set_aside_unbeknown(sim, B) == 1).await;
+        sim.expect(FAILOVER, "B sets the record aside", || {
+            sim.image().broker(B).unwrap().set_aside.unconfirmed_files == 1
+        })
+        .await;
     });
 }
 
@@ -292,7 +295,6 @@ fn two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third() {
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
         elsewhere.write().await;
-        let_word_spread(sim).await;
         blackout(sim);
         copies.iter().for_each(|copy| restore_device(sim, copy));
         sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
@@ -427,7 +429,6 @@ fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
         let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
-        let_word_spread(sim).await;
         drop_follower(sim, &partition, outsider).await;
         sim.cut_power(C);
         copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
@@ -679,7 +680,7 @@ fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_t
 /// The lost voters had dropped A and C from the in-sync set, and B is replaced before it returns.
 #[test]
 fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
-    apart_in_either_mode(async |sim| {
+    apart(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
@@ -696,8 +697,7 @@ fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
 
         sim.heal();
         let file = || sim.image().broker(B).unwrap().set_aside.newest_committed.clone().unwrap_or_default();
-        sim.expect(FOR_GOOD, "B sets that record aside", || file().ends_with(last_write_set_aside(sim)))
-            .await;
+        sim.expect(FOR_GOOD, "B sets that record aside", || file().ends_with(".t-0.1-2.committed")).await;
     });
 }
 

@@ -116,7 +116,6 @@ fn keeps_all_beside_a_disk_that_pauses(pause: Duration, every: Duration) {
 
 /// `journal/bugs/narrow-link-is-found-late.md`.
 #[test]
-#[should_panic(expected = "not within 2s: it leads nothing")]
 fn leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds() {
     for times in [4, 8] {
         script(nine(), async move |sim| {

@@ -113,43 +113,27 @@ fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
 
 #[test]
 fn but_no_leader_moves_when_every_disk_crawls() {
-    for rounds in [1, 2] {
-        script(Setup::of(3), async move |sim| {
-            if rounds == 1 {
-                sim.take_one_round().await;
-            }
-            let (partition, _) = written(sim, "t", &sim.brokers()).await;
-            sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
-            // One such sync is just in time.
-            assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER || rounds == 1);
-            assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
-        });
-    }
+    script(Setup::of(3), async |sim| {
+        let (partition, _) = written(sim, "t", &sim.brokers()).await;
+        sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
+        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
+        assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+    });
 }
 
 #[test]
 fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
-    for (rounds, slow) in [(1, &[A, B][..]), (2, &[A])] {
-        apart(async move |sim| {
-            if rounds == 1 {
-                sim.take_one_round().await;
-            }
-            let (partition, _) = written(sim, "t", &[A, B]).await;
-            sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink { delay: ms(1600), ..BadLink::default() }));
-            assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
-            let status = sim.status_at(C).await.unwrap();
-            assert_eq!(
-                (status.health, status.partitions.read_only),
-                (Health::Failing, 0),
-                "{}",
-                status.headline
-            );
-            slow.iter().for_each(|&it| sim.set_uplink(it, BadLink::default()));
-            longest_write_stall(sim, &partition, secs(5)).await;
-            assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
-        });
-    }
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
+        let status = sim.status_at(C).await.unwrap();
+        assert_eq!((status.health, status.partitions.read_only), (Health::Failing, 0), "{}", status.headline);
+        sim.set_uplink(A, BadLink::default());
+        longest_write_stall(sim, &partition, secs(5)).await;
+        assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
+    });
 }
 
 /// Among disks that all crawl, chance can make one of them lag on record.
