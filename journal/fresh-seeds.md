@@ -217,4 +217,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `b1f27779`, and a working tree after it | 140026500..140032500 | 140030050; 140031641, which is not mended |
 | `841c94fa` | 140032500..140035000 | 140032838, 140033488 and 140033541: writes were never acknowledged. They pass at `933e8487`, probably by `19e9811f`. |
 | A working tree, and `933e8487` | 140035000..140037000 | None |
-| `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [none of them traced](bugs/rare-seeds-stall.md#three-seeds-at-e89a9c4e). The aim of 100,000 seeds without a loss is not met. |
+| `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [each a fault of the system](bugs/three-seeds-lose-records.md). The aim of 100,000 seeds without a loss is not met. |

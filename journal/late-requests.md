@@ -41,7 +41,7 @@ or if its topic was deleted and made anew during its connection's silence. These
 ## What it costs
 
 - A fenced request takes a round trip longer, and up to 40 ms more if its client's kernel delays the acknowledgement.
-- The metadata keeps 10,000 to 20,000 fences. A connection that is older than the oldest is probed.
+- The metadata keeps 10,000 to 20,000 fences. [The rest share one](bugs/forgotten-fence-lets-a-request-through.md), so a connection that is older than the oldest is probed.
 - `stock-admins-take-turns` has two admin clients each of Java, librdkafka, Sarama, franz-go and KafkaJS change the same things in turn. It allows an error only for deleting a topic that the other has made anew.
 
 ## A wrong guess

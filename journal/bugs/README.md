@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (295)
+## Fixed (297)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -14,7 +14,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
   [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
   [file-system-reports-corruption](file-system-reports-corruption.md), [force-takes-the-shorter](force-takes-the-shorter.md),
-  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
@@ -32,10 +32,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
   [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](successor-forgets-the-blackout.md),
-  [survivor-is-not-asked](survivor-is-not-asked.md), [timestamps-stand-still](timestamps-stand-still.md),
-  [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](twin-unseats-live-broker.md),
-  [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
-  [undated-beside-old](undated-beside-old.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+  [survivor-is-not-asked](survivor-is-not-asked.md), [three-seeds-lose-records](three-seeds-lose-records.md),
+  [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
+  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
+  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
@@ -154,9 +155,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (12)
+## There was no time for these (11)
 
-- **Lost data:** [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [three-seeds-lose-records](three-seeds-lose-records.md).
+- **Lost data:** [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md).
 - **Wrong answers:** [uncertain-alarm-is-false](uncertain-alarm-is-false.md).
 - **Crashes and hangs:** [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).

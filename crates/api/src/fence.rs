@@ -93,8 +93,8 @@ impl Fence {
         }
     }
 
-    /// The request goes in. Returns the probe that must come before its handler, if any. Decisions up to `forgotten` fence nothing.
-    pub fn begin(&mut self, now: Point, request: &Request, forgotten: u64) -> Option<Probe> {
+    /// The request goes in. Returns the probe that must come before its handler, if any.
+    pub fn begin(&mut self, now: Point, request: &Request) -> Option<Probe> {
         self.note_arrival(now);
         let (key, was_behind) =
             (request.header.key, std::mem::replace(&mut self.has_backlog, request.is_followed));
@@ -107,14 +107,11 @@ impl Fence {
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
-        let is_beyond_fences = request.requires_read_index() && self.present.index < forgotten;
         let deletes_after_silence = deletes_records && !was_behind && self.ends_silence();
-        let needs_probe = is_beyond_fences
-            || deletes_after_silence
+        let needs_probe = deletes_after_silence
             || was_behind_fetch && (request.requires_read_index() || request.deletes_offsets());
         // The answer to a request that it lay behind came after it was sent, and so will do.
-        let needs_new_byte = deletes_after_silence || self.previous.index < forgotten;
-        let probe = needs_probe.then(|| self.probe(needs_new_byte.then_some(now), Duration::ZERO));
+        let probe = needs_probe.then(|| self.probe(deletes_after_silence.then_some(now), Duration::ZERO));
         probe.or_else(|| self.probe_of_opening(request))
     }
 

@@ -204,7 +204,7 @@ impl Api {
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
-            probe = fence.begin(point, &request, replicas.image().fences.forgotten());
+            probe = fence.begin(point, &request);
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {

@@ -3,6 +3,8 @@
 //! A client that gives a request up may ask for the opposite over another connection. So a request is fenced if another
 //! connection has decided one of its subjects since its client is last known to have been there. Indexes are compared and
 //! not values, since the later request may have asked for what was so already.
+//!
+//! Only so many subjects are remembered. The rest share one fence, so that forgetting never lets a request through.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -24,7 +26,7 @@ impl Author {
     pub const BROKERS: Self = Self(0);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Fence {
     index: u64,
     author: Author,
@@ -38,26 +40,35 @@ pub struct Fences {
     newer: OrdMap<SubjectId, Fence>,
     #[serde(deserialize_with = "crate::careful::map")]
     older: OrdMap<SubjectId, Fence>,
-    forgotten: u64,
+    forgotten: Fence,
+}
+
+impl Fence {
+    fn against(self, author: Author) -> u64 {
+        if self.author == author { self.others_index } else { self.index }
+    }
+
+    /// One that holds wherever either does.
+    fn and(self, other: Self) -> Self {
+        let last = if self.index > other.index { self } else { other };
+        Self { others_index: self.against(last.author).max(other.against(last.author)), ..last }
+    }
 }
 
 impl Fences {
-    /// The index at which anybody but this author last decided the subject, or zero.
+    /// The last index at which anybody but this author may have decided the subject, or zero.
     pub fn against(&self, author: Author, subject: SubjectId) -> u64 {
-        let fence = self.newer.get(&subject).or_else(|| self.older.get(&subject));
-        fence.map_or(0, |fence| if fence.author == author { fence.others_index } else { fence.index })
+        self.remembered(subject).and(self.forgotten).against(author)
     }
 
-    /// Anything may have been decided up to this index.
-    pub fn forgotten(&self) -> u64 {
-        self.forgotten
+    fn remembered(&self, subject: SubjectId) -> Fence {
+        self.newer.get(&subject).or_else(|| self.older.get(&subject)).copied().unwrap_or_default()
     }
 
     pub(crate) fn raise(&mut self, subject: SubjectId, index: u64, author: Author) {
-        let others_index = self.against(author, subject);
-        self.newer.insert(subject, Fence { index, author, others_index });
+        self.newer.insert(subject, self.remembered(subject).and(Fence { index, author, others_index: 0 }));
         if self.newer.len() >= KEPT.get() {
-            self.forgotten = self.older.values().map(|fence| fence.index).fold(self.forgotten, u64::max);
+            self.forgotten = self.older.values().copied().fold(self.forgotten, Fence::and);
             self.older = std::mem::take(&mut self.newer);
         }
     }
@@ -75,11 +86,11 @@ mod tests {
     }
 
     #[test]
-    fn every_decision_is_remembered_or_known_to_be_forgotten() {
-        let (mut fences, all) = (Fences::default(), 1..=5 * KEPT.get() as u64 / 2);
-        all.clone().for_each(|index| fences.raise(SubjectId(index), index, Author(1)));
-        let is_remembered = |index| fences.against(Author(2), SubjectId(index)) == index;
-        assert!(all.into_iter().all(|index| is_remembered(index) == (index > fences.forgotten())));
-        assert_eq!(fences.forgotten(), KEPT.get() as u64);
+    fn a_decision_that_is_forgotten_fences_every_subject_against_all_but_its_author() {
+        let (mut fences, [ann, bob], kept) = (Fences::default(), [1, 2].map(Author), KEPT.get() as u64);
+        let all = 1..=5 * kept / 2;
+        all.clone().for_each(|at| fences.raise(SubjectId(at), at, if at <= 3 { bob } else { ann }));
+        assert!(all.into_iter().all(|at| fences.against(bob, SubjectId(at)) == at.max(kept)));
+        assert_eq!([ann, bob].map(|author| fences.against(author, SubjectId(0))), [3, kept]);
     }
 }

@@ -31,7 +31,7 @@ pub struct Fenced {
     pub admin: Admin,
     /// Of the latest such decision.
     pub index: u64,
-    /// If it would delete a topic or its records, where another connection last deleted a topic of that name. Otherwise zero.
+    /// If it would delete a topic or its records, where another connection may last have deleted a topic of that name. Otherwise zero.
     pub namesake_deleted_at: u64,
 }
 

@@ -180,7 +180,7 @@ fn records_and_images_keep_their_bytes() {
         kind 37: da01c450
         kind 38: 061eb515
         kind 39: 48bac528
-        kind 41: b4439612
+        kind 41: 5de81901
         kind 40: 57ce08fa
         kind 42: 53619dd2
         kind 43: bfb8d345

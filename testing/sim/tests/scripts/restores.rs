@@ -1,0 +1,75 @@
+//! The metadata is put back to a backup just after a write was acknowledged, and the only broker that has the write knows best.
+
+use shoal_base::BrokerId;
+use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
+
+use crate::cast::*;
+
+fn back_up(sim: &Sim) -> Vec<Backup> {
+    sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)).collect()
+}
+
+async fn expect_records_set_aside(sim: &Sim, broker: BrokerId, logs: u32) {
+    let alarming = || sim.image().broker(broker).unwrap().set_aside.committed_files;
+    sim.expect(FOR_GOOD, "the records are set aside with an alarm", || alarming() == logs).await;
+    assert!(sim.image().losses().open() > 0);
+    let files = sim.files(broker, Drive::Logs);
+    let mut set_aside = files.iter().filter(|(name, _)| name.starts_with("set-aside."));
+    assert!(set_aside.all(|&(_, size)| size > 0), "a file that was set aside is empty: {files:?}");
+}
+
+/// Seed 140040318 of e89a9c4e. The new leader has deleted its own records at those offsets, and its followers are to do the same.
+#[test]
+fn a_deletion_in_a_restored_cluster_spares_the_last_write_of_the_lost_history() {
+    apart(async |sim| {
+        Way::Command.prepare(sim).await;
+        let (first, _) = written(sim, "t", &[A, B, C]).await;
+        // C sets one log aside at a time, so the other is still to be copied when any word of a deletion comes.
+        let added = [1, 2].map(|index| TopicPartition { index, ..first.clone() });
+        let grow = async || {
+            while sim.grow_topic("t", 3, false).await.is_err() {}
+            for partition in &added {
+                // No replica leaves, so both histories stay in their first epoch.
+                let others = Vec::from_iter(sim.state_of(partition).unwrap().brokers().filter(|&it| it != C));
+                sim.reassign_at(A, partition, Some(&[others, vec![C]].concat())).await.unwrap();
+            }
+            sim.sleep(secs(1)).await;
+            [sim.producer(&added[0]).await, sim.producer(&added[1]).await]
+        };
+        let backups = back_up(sim);
+        sim.waive_all();
+        for mut producer in grow().await {
+            assert_eq!(producer.write().await, 0);
+        }
+        blackout(sim);
+        sim.restore_all_metadata(&backups);
+        backups[..C.0 as usize].iter().for_each(|backup| sim.restore(backup, &[Drive::Logs]));
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "C is fenced", || sim.controller().is_some() && !sim.image().is_live(C)).await;
+        for (mut producer, partition) in grow().await.into_iter().zip(&added) {
+            assert_eq!(producer.write().await, 0);
+            while sim.delete_records(sim.leader_of(partition).unwrap(), partition, -1).await.is_err() {}
+        }
+        sim.delay_jobs(C, JobKind::Segments, ms(200));
+        sim.start(C);
+        expect_records_set_aside(sim, C, 2).await;
+    });
+}
+
+/// Seed 140040531 of e89a9c4e. By the old metadata B never had a replica, so no election has done without it.
+#[test]
+fn a_write_to_a_replica_that_the_restored_metadata_never_knew_raises_an_alarm() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        let backups = back_up(sim);
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        assert_eq!(producer.write().await, 1);
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.expect(FAILOVER, "A leads again", || sim.leader_of(&partition) == Some(A)).await;
+        expect_records_set_aside(sim, B, 1).await;
+    });
+}
