@@ -49,7 +49,8 @@ impl Subjects {
         use Subject::*;
         let topic_name = topic_of(admin).and_then(|id| image.topic(id)).map(|topic| topic.name.as_str());
         let deletion = topic_name.map(|name| DeletedTopic(name).id());
-        let namesake = deletion.filter(|_| topic_name.is_some_and(|it| image.deleted_names().may_have_been_used(it)));
+        let namesake =
+            deletion.filter(|_| topic_name.is_some_and(|it| image.deleted_names().may_have_been_used(it)));
         let mut subjects = match admin {
             Admin::ConfigureCluster { changes, replace } => Self::overwritten(
                 keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting),
@@ -70,9 +71,7 @@ impl Subjects {
                 Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))
             }
             Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
-            Admin::DeleteTopic(_) => {
-                Self { decided: Vec::from_iter(deletion), namesake, ..Self::default() }
-            }
+            Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake, ..Self::default() },
             Admin::DeleteRecords { .. } => Self { namesake, ..Self::default() },
             Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),
             Admin::DeleteAcls(filter) => {
