@@ -36,8 +36,6 @@ pub(crate) struct Checkpoint {
     /// The uptime at the oldest deletion that has yet to be erased.
     #[serde(deserialize_with = "or_default")]
     pub unerased_since_ms: Option<u64>,
-    #[serde(deserialize_with = "or_default")]
-    pub waivers: Vec<(PartitionId, Offset)>,
     /// Since version 10, of the logs that have held any.
     #[serde(deserialize_with = "or_default")]
     pub transactions: Vec<(PartitionId, SharedTransactions)>,
@@ -55,7 +53,6 @@ impl Checkpoint {
         further_damage: Vec::new(),
         provenances: Vec::new(),
         unerased_since_ms: None,
-        waivers: Vec::new(),
         transactions: Vec::new(),
     };
 
