@@ -44,7 +44,9 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, ProducerIds, Produces, Recompressing};
+use crate::data::{
+    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, ProducerIds, Produces, Recompressing,
+};
 use crate::fence::Point;
 use crate::groups::Inquiries;
 use crate::handler::{Call, Handler};

@@ -58,7 +58,9 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
 
 fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
     if header.attributes() & !(Codec::MASK | TRANSACTIONAL) != 0 {
-        return Err(RecordError::Invalid("a producer may not send control batches, nor set the broker's time"));
+        return Err(RecordError::Invalid(
+            "a producer may not send control batches, nor set the broker's time",
+        ));
     }
     if header.is_transactional() && header.sequence().is_none() {
         return Err(RecordError::Invalid("a transactional batch needs a producer id"));

@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
-use shoal_storage::{
-    Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign, SharedTransactions,
-};
+use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign, SharedTransactions};
 
 use crate::barrier::Change;
 use crate::fingerprints::Fingerprints;

@@ -71,7 +71,13 @@ impl Replicas {
     }
 
     /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
-    pub fn append_marker(&mut self, now: Now, id: PartitionId, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
+    pub fn append_marker(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        marker: Marker,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
         leader.append_marker(cx, marker, waiter)
     }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::describe_producers_response::{PartitionResponse, ProducerState, TopicResponse};
+use shoal_kafka_codec::messages::describe_producers_response::{
+    PartitionResponse, ProducerState, TopicResponse,
+};
 use shoal_kafka_codec::messages::{DescribeProducersRequest, DescribeProducersResponse, ProducerId};
 use shoal_metadata::Operation;
 use shoal_storage::Log;
@@ -21,7 +23,8 @@ impl Handler for DescribeProducersRequest {
         let topics = self.topics.iter().map(|topic| {
             let indexes = topic.partition_indexes.iter().filter(|&&index| seen.insert((&topic.name, index)));
             let partitions = indexes.map(|&index| {
-                let response = PartitionResponse::default().with_partition_index(index).with_error_message(None);
+                let response =
+                    PartitionResponse::default().with_partition_index(index).with_error_message(None);
                 let id = to.rights.partition(replicas.image(), Operation::Read, &topic.name, index);
                 match id.and_then(|id| replicas.log(id).ok_or(ErrorCode::NotLeaderOrFollower)) {
                     Ok(_) if count >= MOST_PRODUCERS => response

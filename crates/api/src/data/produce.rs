@@ -6,7 +6,9 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value};
+use shoal_base::{
+    About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value,
+};
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
@@ -315,7 +317,8 @@ impl Entry {
         }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
-        let about = || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
+        let about =
+            || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
         permits.admit(now, (self.id.expect("it has been prepared"), producer), about, write, replicas)
     }
 
@@ -414,15 +417,29 @@ impl Api {
     }
 
     /// The batch's transaction may begin in its partition.
-    pub(super) fn append_parked(&mut self, now: Now, waiter: Waiter, batch: NewBatch, replicas: &mut Replicas) {
+    pub(super) fn append_parked(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        batch: NewBatch,
+        replicas: &mut Replicas,
+    ) {
         let (key, position) = place_of(waiter);
         let Waiting { to, request, .. } = &self.produces.waiting[key];
-        if let Err(failure) = request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter) {
+        if let Err(failure) =
+            request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter)
+        {
             self.refuse_parked(now, waiter, failure, replicas);
         }
     }
 
-    pub(super) fn refuse_parked(&mut self, now: Now, waiter: Waiter, mut failure: Failure, replicas: &Replicas) {
+    pub(super) fn refuse_parked(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        mut failure: Failure,
+        replicas: &Replicas,
+    ) {
         let (key, position) = place_of(waiter);
         let Waiting { to, request, .. } = &mut self.produces.waiting[key];
         if failure.code == ErrorCode::TransactionAbortable && to.header.version < 11 {

@@ -76,7 +76,12 @@ impl Rights {
         self.demand(image, operation, ResourceKind::Group, name).ok_or(ErrorCode::GroupAuthorizationFailed)
     }
 
-    pub fn on_transactional_id(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+    pub fn on_transactional_id(
+        &self,
+        image: &Image,
+        operation: Operation,
+        name: &str,
+    ) -> Result<(), ErrorCode> {
         let allowed = self.demand(image, operation, ResourceKind::TransactionalId, name);
         allowed.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)
     }

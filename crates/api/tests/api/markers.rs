@@ -1,10 +1,13 @@
 //! A partition's side of transactions, with the test as their coordinator.
 
 use shoal_base::{
-    About, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS, TransactionMessage,
+    About, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS,
+    TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::{DescribeProducersRequest, ListOffsetsRequest, ProduceRequest, TransactionalId};
+use shoal_kafka_codec::messages::{
+    DescribeProducersRequest, ListOffsetsRequest, ProduceRequest, TransactionalId,
+};
 use shoal_metadata::{Partition, Record, Topic};
 use shoal_records::Codec;
 use shoal_replication::Inquiry;
@@ -94,13 +97,17 @@ impl Cluster {
 
     /// What `read_committed` gives: where the batches start, the last stable offset and the high watermark.
     fn stable(&mut self) -> (Vec<i64>, i64, i64) {
-        let response = self.ask(self.leader(), 12, &fetch(&[(0, 0)]).with_isolation_level(1).with_max_wait_ms(0));
+        let response =
+            self.ask(self.leader(), 12, &fetch(&[(0, 0)]).with_isolation_level(1).with_max_wait_ms(0));
         let part = &response.responses[0].partitions[0];
         let latest = of(|it: &mut ListOffsetsRequest| {
             (it.isolation_level, add(&mut it.topics).name) = (1, topic());
             add(&mut it.topics[0].partitions).timestamp = -1;
         });
-        assert_eq!(self.ask(self.leader(), 7, &latest).topics[0].partitions[0].offset, part.last_stable_offset);
+        assert_eq!(
+            self.ask(self.leader(), 7, &latest).topics[0].partitions[0].offset,
+            part.last_stable_offset
+        );
         (fetched(&response).remove(0).2, part.last_stable_offset, part.high_watermark)
     }
 }
@@ -150,7 +157,10 @@ fn a_marker_is_neither_confirmed_nor_passed_before_it_is_committed() {
 fn a_late_marker_does_not_end_the_next_transaction_even_at_another_leader() {
     let mut cluster = cluster();
     cluster.begin(0, 0, permit(1));
-    assert_eq!(cluster.begin(1, 0, Ruling::Permit { number: 2, earlier: vec![marker(1, 1, true)] }), Some(Ok(2)));
+    assert_eq!(
+        cluster.begin(1, 0, Ruling::Permit { number: 2, earlier: vec![marker(1, 1, true)] }),
+        Some(Ok(2))
+    );
     cluster.elect(0, 1);
     cluster.wait(100);
     cluster.mark(marker(1, 1, true));

@@ -158,7 +158,10 @@ impl Transactions {
             self.aborted.push_back(Aborted { producer: id, first, marker: offset, epoch, stable });
         }
         let (epoch, timestamp) = (producer.epoch, header.max_timestamp());
-        self.last_markers.insert(id, LastMarker { offset, epoch, number, coordinator_epoch, timestamp, has_closed: closed.is_some() });
+        self.last_markers.insert(
+            id,
+            LastMarker { offset, epoch, number, coordinator_epoch, timestamp, has_closed: closed.is_some() },
+        );
         if self.last_markers.len() > MOST_LAST_MARKERS.get() + self.open.len() {
             self.forget_oldest_marker();
         }

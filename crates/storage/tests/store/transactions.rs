@@ -19,7 +19,8 @@ fn write(rig: &mut Rig, producer: Option<i64>, key: u8, value: Option<u8>) -> Ba
     let mut builder = BatchBuilder::default();
     builder.push(rig.now.unix_ms, Some(&[key]), value.as_ref().map(std::slice::from_ref));
     let first = rig.log().end() as i32;
-    let mut batch = builder.finish(Codec::None, producer.map(|producer| Sequence { producer, epoch: 0, first, last: first }));
+    let mut batch = builder
+        .finish(Codec::None, producer.map(|producer| Sequence { producer, epoch: 0, first, last: first }));
     if producer.is_some() {
         batch.set_transactional();
     }
@@ -44,12 +45,20 @@ impl Twin {
     /// The marker that ends the transaction of the batch here, if there is one before `end`.
     fn marker_after(&self, at: usize, end: Offset) -> Option<Marker> {
         let producer = self.0[at].header().transactional_producer();
-        self.0[..end as usize].iter().skip(at).filter_map(|it| marker_of(it)).find(|it| Some(it.producer) == producer)
+        self.0[..end as usize]
+            .iter()
+            .skip(at)
+            .filter_map(|it| marker_of(it))
+            .find(|it| Some(it.producer) == producer)
     }
 
     fn last_stable(&self, log: &Log) -> Offset {
-        let is_open = |&at: &usize| self.0[at].header().is_transactional() && self.marker_after(at, log.committed()).is_none();
-        (0..log.committed() as usize).find(is_open).map_or(log.committed(), |at| log.start().max(at as Offset))
+        let is_open = |&at: &usize| {
+            self.0[at].header().is_transactional() && self.marker_after(at, log.committed()).is_none()
+        };
+        (0..log.committed() as usize)
+            .find(is_open)
+            .map_or(log.committed(), |at| log.start().max(at as Offset))
     }
 
     fn check(&self, rig: &mut Rig) {
@@ -65,7 +74,9 @@ impl Twin {
         }
         let is_served = |it: &Batch| {
             let (header, at) = (it.header(), it.header().base_offset());
-            at < stable && !header.is_control() && !AbortedBatches::of(log.aborted_within(at..at + 1)).contains(header)
+            at < stable
+                && !header.is_control()
+                && !AbortedBatches::of(log.aborted_within(at..at + 1)).contains(header)
         };
         let served = records(&Vec::from_iter(batches.into_iter().filter(is_served)));
         let is_visible = |&at: &usize| {
@@ -102,7 +113,11 @@ fn copy_of(leader: &mut Rig, by_transfer: bool) -> Rig {
         copy.store.adopt_segments(P);
     }
     let from = copy.log().end();
-    leader.read_all(P).into_iter().filter(|it| it.header().end_offset() > from).for_each(|it| _ = append(&mut copy, it));
+    leader
+        .read_all(P)
+        .into_iter()
+        .filter(|it| it.header().end_offset() > from)
+        .for_each(|it| _ = append(&mut copy, it));
     copy.store.commit(P, leader.log().committed());
     copy.store.save_commit(P);
     copy.settle();
@@ -120,7 +135,10 @@ fn run(retention: Retention) {
             let producer = rng.random_range(0..PRODUCERS);
             match rng.random_range(0..200) {
                 0..20 => {
-                    let (producer, value) = (rng.random_ratio(4, 5).then_some(producer), rng.random_ratio(4, 5).then(|| rng.random()));
+                    let (producer, value) = (
+                        rng.random_ratio(4, 5).then_some(producer),
+                        rng.random_ratio(4, 5).then(|| rng.random()),
+                    );
                     twin.0.push(write(&mut rig, producer, rng.random_range(0..10), value));
                 }
                 20..28 => twin.0.push(end(&mut rig, producer, rng.random())),

@@ -68,5 +68,10 @@ pub(super) fn abort(
     number: u64,
     replicas: &mut Replicas,
 ) -> Result<(), Refusal> {
-    replicas.append_marker(now, id, Marker { producer, number, commits: false, coordinator_epoch: -1 }, UNHEARD)
+    replicas.append_marker(
+        now,
+        id,
+        Marker { producer, number, commits: false, coordinator_epoch: -1 },
+        UNHEARD,
+    )
 }

@@ -89,6 +89,10 @@ fn ask(
     replicas: &mut Replicas,
 ) -> Option<BrokerId> {
     let coordinator = coordinator_of(producer, replicas.image())?;
-    replicas.send_transaction(now, coordinator, TransactionMessage::Ask { serial, producer, partition, about });
+    replicas.send_transaction(
+        now,
+        coordinator,
+        TransactionMessage::Ask { serial, producer, partition, about },
+    );
     Some(coordinator)
 }

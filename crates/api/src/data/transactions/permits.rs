@@ -79,7 +79,8 @@ impl Permits {
         }
         self.room.check(now.at, leading.log, replicas)?;
         let (about, leader_epoch, batches) = (about(), leading.epoch, vec![(waiter, batch)]);
-        let parked = Parked { about, leader_epoch, since: now.at, serial: 0, asked: None, batches, asked_for: 0 };
+        let parked =
+            Parked { about, leader_epoch, since: now.at, serial: 0, asked: None, batches, asked_for: 0 };
         self.park(now, key, parked, true, replicas);
         Ok(None)
     }
@@ -121,14 +122,20 @@ impl Api {
                 permits.alarms.push_back((now.at + ASK_AGAIN, serial));
             } else {
                 mark!("api: a transaction's first batch gets no permit in time");
-                self.refuse_all(now, serial, Failure::new(ErrorCode::NotEnoughReplicas, NO_COORDINATOR), replicas);
+                self.refuse_all(
+                    now,
+                    serial,
+                    Failure::new(ErrorCode::NotEnoughReplicas, NO_COORDINATOR),
+                    replicas,
+                );
             }
         }
     }
 
     /// We no longer lead the partition.
     pub(crate) fn turn_away_parked(&mut self, now: Now, id: PartitionId, replicas: &Replicas) {
-        let later = self.participant.permits.parked.range((id, ProducerEpoch { id: i64::MIN, epoch: i16::MIN })..);
+        let later =
+            self.participant.permits.parked.range((id, ProducerEpoch { id: i64::MIN, epoch: i16::MIN })..);
         for serial in Vec::from_iter(later.take_while(|(key, _)| key.0 == id).map(|(_, it)| it.serial)) {
             self.refuse_all(now, serial, Refusal::NotLeader.into(), replicas);
         }
@@ -191,7 +198,9 @@ fn prepare(
         mark!("api: a permit comes after its transaction's marker");
         return Ok(false);
     }
-    if transactions.open().contains_key(&producer.id) || transactions.may_have_forgotten(producer.id, number - 1) {
+    if transactions.open().contains_key(&producer.id)
+        || transactions.may_have_forgotten(producer.id, number - 1)
+    {
         mark!("api: a marker stands in for one that the log may have forgotten");
         markers::abort(now, id, producer, number - 1, replicas)?;
     }

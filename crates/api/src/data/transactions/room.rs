@@ -29,7 +29,8 @@ impl Room {
         if self.count_at <= now {
             let sizes = replicas.logs().map(|(_, log)| log.transactions().bytes()).filter(|&it| it > 0);
             let (count, total) = sizes.fold((0, 0), |(count, total), bytes| (count + 1, total + bytes));
-            let share = if total > MOST_BYTES_OF_A_BROKER { MOST_BYTES_OF_A_BROKER / count } else { u64::MAX };
+            let share =
+                if total > MOST_BYTES_OF_A_BROKER { MOST_BYTES_OF_A_BROKER / count } else { u64::MAX };
             (self.most_bytes, self.count_at) = (share.min(MOST_BYTES_OF_A_LOG), now + BETWEEN_COUNTS);
         }
         match log.transactions().bytes() < self.most_bytes {
