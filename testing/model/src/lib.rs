@@ -12,6 +12,5 @@ pub mod replicas;
 pub mod tiers;
 mod verdict;
 pub mod voters;
-pub mod waivers;
 
 pub use verdict::Verdict;

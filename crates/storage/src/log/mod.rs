@@ -98,9 +98,6 @@ struct State {
     provenance: Provenance,
     /// Likewise.
     #[serde(skip)]
-    waived_until: Offset,
-    /// Likewise.
-    #[serde(skip)]
     transactions: SharedTransactions,
     epochs: Epochs,
     producers: Producers,
@@ -143,16 +140,6 @@ impl Log {
 
     pub fn committed(&self) -> Offset {
         self.state.committed
-    }
-
-    /// Records before this offset may be acknowledged without this log's knowing that they are committed.
-    pub fn waived_until(&self) -> Offset {
-        self.state.waived_until
-    }
-
-    /// While the log was in sync, no write beyond this was acknowledged.
-    pub fn acknowledged_within(&self) -> Offset {
-        self.waived_until().clamp(self.committed(), self.end())
     }
 
     pub fn stamp(&self) -> Option<LeaderEpoch> {
@@ -239,6 +226,11 @@ impl Log {
         self.state.producers.end_of(producer)
     }
 
+    /// Of each producer that it knows, with the batch's greatest timestamp.
+    pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
+        self.state.producers.last_batches()
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }
@@ -292,7 +284,6 @@ impl Log {
             | Change::Promise(_)
             | Change::Expect(_)
             | Change::Provenance(_)
-            | Change::Waive(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -354,10 +345,6 @@ impl Log {
             }
             Change::Adopt(transferred) => {
                 self.add_segments(transferred);
-                Vec::new()
-            }
-            Change::Waive(until) => {
-                self.state.waived_until = *until;
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),
