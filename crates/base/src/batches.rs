@@ -80,7 +80,7 @@ impl Batches {
         }
     }
 
-    fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+    pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
         let mut rest = &self.bytes[..];
         iter::from_fn(move || {
             let header = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest))?;

@@ -27,6 +27,7 @@ mod partitions;
 mod quotas;
 mod record;
 mod request;
+mod tiers;
 mod topic;
 mod usage;
 mod waiting;
@@ -36,7 +37,7 @@ pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Ru
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{
-    ConfigKey, ConfigKind, Settings, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
+    ConfigKey, ConfigKind, Settings, TieringConfig, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
     tidy_config_value,
 };
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
@@ -60,5 +61,6 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
+pub use tiers::{BadObject, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers};
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};

@@ -81,6 +81,16 @@ pub enum StoreTrouble {
     Away(String),
 }
 
+impl fmt::Display for StoreTrouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotConfigured => f.write_str("no object store is configured"),
+            Self::OtherStore => f.write_str("the object store lacks the cluster's marker"),
+            Self::Away(why) => write!(f, "the object store is away or slow ({why})"),
+        }
+    }
+}
+
 /// Tells the cluster's store from any other, by an object whose name has this number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreId(pub u64);

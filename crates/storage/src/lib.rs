@@ -45,7 +45,7 @@ pub use job::{Done, Job, Lane};
 pub use limits::Limits;
 pub use log::{
     Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
-    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
+    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, Vintage, SharedTransactions,
     Transactions,
 };
 pub use reads::Reader;

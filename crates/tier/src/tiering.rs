@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::{Image, StoreId, StoreTrouble, TierRequest};
-use shoal_storage::{Lsn, Pick, Query, Reader, Store};
+use shoal_storage::{Lsn, Pick, Query, Store};
 
 use crate::job::{Done, Job};
 use crate::lanes::{Lane, Lanes};
@@ -18,7 +18,7 @@ use crate::upkeep::Upkeep;
 const GATHER: Duration = Duration::from_millis(100);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// Between reads of what was found missing or corrupt, in case it has been put back.
-const TEST_AGAIN: Duration = Duration::from_secs(4);
+const TEST_AGAIN: Duration = Duration::from_secs(3);
 
 pub enum Output {
     Job(Job),
@@ -209,9 +209,7 @@ impl Tiering {
         for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
             let log = store.log(id).expect("a leader's log is open");
             for bad in &led.bad_objects {
-                let offsets = bad.offsets.start.max(led.wanted.start)..bad.offsets.end;
-                let query = Query { reader: Reader::Broker, id, offsets, pick: Pick::Bytes(0) };
-                self.reads.test(&Place { now, id, folder: &led.folder, log }, &query);
+                self.reads.test(&Place { now, id, folder: &led.folder, log }, bad.offsets.start.max(led.wanted.start));
                 self.test_at = Some(now + TEST_AGAIN);
             }
         }
@@ -222,7 +220,7 @@ impl Tiering {
         let trouble = if self.has_store { self.lanes.trouble(now) } else { Some(StoreTrouble::NotConfigured) };
         if trouble.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
             match &trouble {
-                Some(trouble) => tracing::warn!("this broker {trouble}"),
+                Some(trouble) => tracing::warn!("{trouble}"),
                 None => tracing::info!("the object store no longer fails"),
             }
             self.trouble = trouble;

@@ -31,6 +31,8 @@ pub enum Rule {
     LatestUploadCounts,
     /// If the log starts beyond the uploaded records, the store is searched for those between.
     GapIsSearched,
+    /// What is found there may never have been checked, so it counts only up to the log's start.
+    FoundObjectFreesNothing,
     /// If it has none at all, they were deleted before the topic was tiered, provided that they had been written by then.
     OldGapIsADeletion,
 }
@@ -166,7 +168,8 @@ impl Tiers {
         let Tier { start, end, local_before } = it.wanted;
         let has_any = it.store.iter().any(|object| (object.base..object.end).contains(&end));
         match self.object_at(it, end).filter(|_| self.keeps(Rule::GapIsSearched)) {
-            Some(object) => it.wanted.end = object.end,
+            Some(object) if self.keeps(Rule::FoundObjectFreesNothing) => it.wanted.end = object.end.min(it.local_start),
+ Some(object) => it.wanted.end = object.end,
             None if has_any && self.keeps(Rule::GapIsSearched) => it.wanted.end += 1,
             None if start == end || end < local_before && self.keeps(Rule::OldGapIsADeletion) => {
                 (it.wanted.start, it.wanted.end) = (end + 1, end + 1)
@@ -308,7 +311,9 @@ impl Model for Tiers {
             }),
             Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
-                !is_settled || it.has_forgotten || it.rollbacks > 0 || model.remote_reads(it).all(|it| it.1.is_some())
+                // A garbled upload of records that were deleted just then raises a false alarm.
+ let is_garbled = it.other_start > 0 && it.store.iter().any(|object| object.is_garbled);
+ !is_settled || is_garbled || it.has_forgotten || it.rollbacks > 0 || model.remote_reads(it).all(|it| it.1.is_some())
             }),
         ]
     }

@@ -29,5 +29,6 @@ needs! {
     a_lost_history_would_stand_in_for_a_missing_object: ObjectMustFitTheLog, FORGETFUL_STORE;
     a_log_without_its_history_would_serve_the_lost_one: LatestUploadCounts, LOSSES;
     a_rollback_would_delete_the_only_copy: GapIsSearched, ROLLBACK;
+    a_rollback_would_let_a_garbled_object_count: FoundObjectFreesNothing, ROLLBACK;
     an_old_deletion_would_look_like_a_missing_object: OldGapIsADeletion, ELECTIONS;
 }

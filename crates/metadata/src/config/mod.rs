@@ -4,6 +4,7 @@
 mod defaults;
 mod settings;
 mod stored;
+mod tiering;
 mod topic;
 mod typed;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 pub use defaults::TopicDefault;
 pub use settings::Settings;
 use shoal_base::Version;
+pub use tiering::TieringConfig;
 pub use topic::TopicConfig;
 pub use typed::{tidy_config_name, tidy_config_value};
 
@@ -190,9 +192,9 @@ mod tests {
             ("unclean.leader.election.enable", "true"),
             ("compression.type", "brotli"),
             ("compression.gzip.level", "0"),
-            ("local.retention.ms", "1000"),
+            ("local.retention.ms", "-3"),
             ("errors.deadletterqueue.group.enable", "true"),
-            ("remote.storage.enable", "true"),
+            ("remote.copy.lag.ms", "1000"),
             ("retention.ms", "-2"),
             ("min.insync.replicas", "0"),
             ("retention.minutes", "5"),

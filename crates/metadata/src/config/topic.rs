@@ -7,6 +7,7 @@ use shoal_base::Retention;
 use shoal_records::{Codec, Compression};
 
 use super::ConfigKind::{Boolean, Double, Int, List, Long, Text};
+use super::tiering::{TieringConfig, local_limit};
 use super::{ConfigKey, Parsed, at_least, between, boolean, in_range, limit, millis, one_of, set_all};
 use crate::{Partition, ReassignmentRole, Refusal};
 
@@ -14,7 +15,7 @@ const FOREVER: &str = "9223372036854775807";
 /// A batch must fit in a frame between brokers, with room to spare.
 const LARGEST_BATCH: u64 = 100 << 20;
 const LARGEST_JAVA_ARRAY: u32 = 2_147_483_639;
-const NO_TIERS: &str = "Shoal has no tiered storage";
+const NO_COPY_LAG: &str = "segment.ms and segment.bytes say when records are uploaded";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicConfig {
@@ -35,6 +36,7 @@ pub struct TopicConfig {
     pub min_in_sync: usize,
     /// An operator has given up the records that no replica can read, leaving out any that is down and being replaced.
     pub skips_unreadable: bool,
+    pub tiering: TieringConfig,
 }
 
 impl Default for TopicConfig {
@@ -51,6 +53,7 @@ impl Default for TopicConfig {
             timestamp_lag: Duration::from_millis(i64::MAX as u64),
             min_in_sync: 1,
             skips_unreadable: false,
+            tiering: TieringConfig::default(),
         }
     }
 }
@@ -242,41 +245,43 @@ impl TopicConfig {
                   copies then skip them without an error.",
             set: |config, value| boolean(value).map(|skips| config.skips_unreadable = skips),
         },
-        // These take only their defaults, since their features were not built. See journal/kafkas-configs.md.
+        // Gains disk, and brokers that are replaced in a time that does not grow with what is kept. It is off, as in Kafka, since
+        // it needs an object store. Turn it on for a topic that keeps more than its readers usually read. See journal/tiered-storage.md.
         ConfigKey {
             name: "remote.storage.enable",
             kind: Boolean,
             default: "false",
-            doc: "Only false: there is no tiered storage.",
-            set: |_, value| only(value, "false", NO_TIERS),
+            doc: "Whether old records are kept in the brokers' object store. A compacted topic's cannot be.",
+            set: |config, value| boolean(value).map(|is| config.tiering.is_enabled = is),
         },
         ConfigKey {
             name: "local.retention.ms",
             kind: Long,
             default: "-2",
-            doc: "Only -2: there is no tiered storage.",
-            set: |_, value| only(value, "-2", NO_TIERS),
+            doc: "The age at which the local copies of uploaded records are deleted, or -2 for retention.ms.",
+            set: |config, value| local_limit(value).map(|ms| config.tiering.local_ms = ms),
         },
         ConfigKey {
             name: "local.retention.bytes",
             kind: Long,
             default: "-2",
-            doc: "Only -2: there is no tiered storage.",
-            set: |_, value| only(value, "-2", NO_TIERS),
+            doc: "The local size of a partition beyond which uploaded records leave the disks, or -2 for retention.bytes.",
+            set: |config, value| local_limit(value).map(|bytes| config.tiering.local_bytes = bytes),
         },
+        // These take only their defaults, since their features were not built. See journal/kafkas-configs.md.
         ConfigKey {
             name: "remote.copy.lag.ms",
             kind: Long,
             default: "0",
-            doc: "Only 0: there is no tiered storage.",
-            set: |_, value| only(value, "0", NO_TIERS),
+            doc: "Only 0: records are uploaded as soon as there are enough.",
+            set: |_, value| only(value, "0", NO_COPY_LAG),
         },
         ConfigKey {
             name: "remote.copy.lag.bytes",
             kind: Long,
             default: "-1",
-            doc: "Only -1: there is no tiered storage.",
-            set: |_, value| only(value, "-1", NO_TIERS),
+            doc: "Only -1: records are uploaded as soon as there are enough.",
+            set: |_, value| only(value, "-1", NO_COPY_LAG),
         },
         ConfigKey {
             name: "errors.deadletterqueue.group.enable",
@@ -396,15 +401,15 @@ impl TopicConfig {
             name: "remote.log.copy.disable",
             kind: Boolean,
             default: "false",
-            doc: "No effect: nothing is copied to tiered storage.",
-            set: |_, value| boolean(value).map(drop),
+            doc: "Stops a tiered topic's uploads. Newer records then stay local for all of retention.ms.",
+            set: |config, value| boolean(value).map(|is| config.tiering.is_paused = is),
         },
         ConfigKey {
             name: "remote.log.delete.on.disable",
             kind: Boolean,
             default: "false",
-            doc: "No effect: nothing lies in tiered storage.",
-            set: |_, value| boolean(value).map(drop),
+            doc: "Only false in a tiered topic: tiering cannot be turned off while the store has its records.",
+            set: |config, value| boolean(value).map(|is| config.tiering.deletes_on_disable = is),
         },
         ConfigKey {
             name: "segment.index.bytes",

@@ -22,6 +22,13 @@ pub struct Reign {
     pub writer: Option<Incarnation>,
 }
 
+impl Reign {
+    /// Whether nothing tells the two apart.
+    pub fn may_be(self, other: Self) -> bool {
+        self.epoch == other.epoch && self.writer.zip(other.writer).is_none_or(|(one, other)| one == other)
+    }
+}
+
 /// A log's reigns, from its first or from a later one on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
@@ -140,6 +147,11 @@ impl History {
         Self { beginnings: vec![Beginning { reign, from: end, first_batch: end }], end }
     }
 
+    /// Of a log that knows only who wrote its last record.
+    pub fn ending_with(reign: Reign, end: Offset) -> Self {
+        Self { beginnings: vec![Beginning { reign, from: end - 1, first_batch: end - 1 }], end }
+    }
+
     pub fn bytes(&self) -> u64 {
         size_of_val(&*self.beginnings) as u64
     }
@@ -150,7 +162,7 @@ impl Log {
         self.reached().last().map(|it| it.reign.epoch)
     }
 
-    /// Known from the record just before the start to the last.
+    /// Known from the record just before the first that is kept, here or in an object store, to the last.
     pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
         let epoch = self.reign_at(offset)?.epoch;
         (self.held().first()?.reign.epoch <= epoch).then_some(epoch)
@@ -176,7 +188,11 @@ impl Log {
 
     /// Whether it has, or has deleted, that reign's records up to `end`.
     pub fn has_reign(&self, reign: Reign, end: Offset) -> bool {
-        since(self.reached(), reign).is_some_and(|it| end <= it.get(1).map_or(self.end(), |next| next.from))
+        self.end_of_reign(reign).is_some_and(|ours| end <= ours)
+    }
+
+    pub fn end_of_reign(&self, reign: Reign) -> Option<Offset> {
+        since(self.reached(), reign).map(|it| it.get(1).map_or(self.end(), |next| next.from))
     }
 
     /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.
@@ -211,6 +227,6 @@ impl Log {
     }
 
     fn held(&self) -> &[Beginning] {
-        &self.reached()[deleted(self.reached(), self.start())..]
+        &self.reached()[deleted(self.reached(), self.kept_from().min(self.start()))..]
     }
 }

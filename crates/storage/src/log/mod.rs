@@ -10,6 +10,7 @@ mod fingerprint;
 mod generation;
 mod producer_ids;
 mod producers;
+mod remote;
 mod retention;
 mod tail;
 mod tiers;
@@ -33,7 +34,7 @@ pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
-pub use self::retention::{Cutoffs, Expiry};
+pub use self::retention::{Cutoffs, Expiry, Vintage};
 use self::tail::Tail;
 pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
@@ -51,6 +52,8 @@ pub struct Log {
     pub(crate) tail: Tail,
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
     pub retention: Option<Retention>,
+    /// Likewise unknown until then.
+    pub(crate) remote: Option<std::ops::Range<Offset>>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterTime, Offset, Retention};
+use shoal_base::{BatchHeader, ClusterTime, Offset, Retention};
 
 use super::Log;
 use crate::segment::{FileId, Segment, is_undated};
@@ -35,17 +35,21 @@ pub struct Expiry {
 }
 
 /// The two things that say how old some records are. Both are of the newest among them.
-#[derive(Clone, Copy)]
-pub(super) struct Vintage {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vintage {
     /// A client chose this, and it is negative if the client gave none.
-    timestamp: i64,
+    pub timestamp: i64,
     /// Some have no timestamp, and those age only from their arrival, however old the others are.
-    has_undated: bool,
-    arrived: ClusterTime,
+    pub has_undated: bool,
+    pub arrived: ClusterTime,
 }
 
 impl Vintage {
-    pub fn of(segment: &Segment) -> Self {
+    pub fn is_undated(header: BatchHeader<'_>) -> bool {
+        is_undated(header)
+    }
+
+    pub(super) fn of(segment: &Segment) -> Self {
         Self { timestamp: segment.max_timestamp, has_undated: segment.has_undated, arrived: segment.arrived }
     }
 
@@ -99,9 +103,14 @@ impl Log {
     /// Returns the start that retention allows now, and how long it is until age raises it further.
     ///
     /// Segments go whole. Batches that have no segment yet go one by one, since a quiet log may never
-    /// get one. Age can take the start past the high watermark.
-    pub(crate) fn retained_start(
+    /// get one. Age can take the start past the high watermark. A tiered log keeps whatever has not been uploaded.
+    pub(crate) fn retained_start(&self, retention: &Retention, time: ClusterTime) -> (Offset, Option<Duration>) {
+        self.retained_start_within(self.remote().map_or(Offset::MAX, |it| it.end), retention, time)
+    }
+
+    pub(super) fn retained_start_within(
         &self,
+        limit: Offset,
         retention: &Retention,
         time: ClusterTime,
     ) -> (Offset, Option<Duration>) {
@@ -119,7 +128,7 @@ impl Log {
             let (has_undated, arrived) = (is_undated(header), self.state.arrivals.of(end));
             (end, header.size() as u64, Vintage { timestamp, has_undated, arrived })
         });
-        for (end, size, vintage) in segments.chain(batches) {
+        for (end, size, vintage) in segments.chain(batches).take_while(|it| it.0 <= limit) {
             let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
             let is_surplus = retention.max_bytes.is_some_and(|most| bytes.saturating_sub(size) >= most);
             if !is_surplus && time_left != Some(Duration::ZERO) {

@@ -40,6 +40,15 @@ impl Store {
         self.hurry_if_owed(id);
     }
 
+    /// Sets [`Log::remote`](crate::Log::remote) of an open log. Returns whether that has changed.
+    pub fn set_remote(&mut self, id: PartitionId, remote: Option<std::ops::Range<Offset>>) -> bool {
+        let log = self.logs.get_mut(&id).expect("the log is open");
+        let has_changed = log.remote != remote;
+        log.remote = remote;
+        self.sweep.touched |= has_changed;
+        has_changed
+    }
+
     pub fn stop_leading(&mut self, id: PartitionId) {
         self.logs.get_mut(&id).into_iter().for_each(|log| log.leads = false);
     }

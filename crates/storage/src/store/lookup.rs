@@ -44,7 +44,7 @@ pub enum Pick {
 }
 
 impl Pick {
-    fn time_and_bytes(self) -> (Option<i64>, usize) {
+    pub fn time_and_bytes(self) -> (Option<i64>, usize) {
         match self {
             Self::Bytes(most) => (None, most),
             Self::AsLateAs(time) => (Some(time), 0),
@@ -80,7 +80,8 @@ impl Span {
         }
     }
 
-    fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {
+    /// Each piece ends after the start of `offsets`. For a time, each is one batch, or the first is the one.
+    pub fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {
         let (mut span, (time, mut room)) = (Self::default(), pick.time_and_bytes());
         for piece in pieces.skip_while(|piece| Some(piece.first().max_timestamp()) < time) {
             let piece = piece.ending_after(offsets.start);

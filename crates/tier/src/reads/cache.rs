@@ -43,6 +43,13 @@ impl<T> ByOffsets<T> {
         self.0.insert((id, kind, offsets.end), (offsets.start, value)).map(|it| it.1)
     }
 
+    /// Unless another has taken its place.
+    pub fn remove(&mut self, id: PartitionId, kind: Kind, offsets: &Range<Offset>) {
+        if self.0.get(&(id, kind, offsets.end)).is_some_and(|(from, _)| *from == offsets.start) {
+            self.0.remove(&(id, kind, offsets.end));
+        }
+    }
+
     pub fn retain(&mut self, mut keeps: impl FnMut(PartitionId, &T) -> bool) {
         self.0.retain(|key, (_, value)| keeps(key.0, value));
     }
@@ -133,7 +140,18 @@ impl Cache {
     }
 
     pub fn forget(&mut self, id: PartitionId) {
-        self.retain(|of, _| of != id);
+        if self.slots.0.range((id, Kind::Listing, 0)..=(id, Kind::Block, Offset::MAX)).next().is_some() {
+            self.retain(|of, _| of != id);
+        }
+    }
+
+    pub fn listings_of(&self, id: PartitionId) -> impl Iterator<Item = &Arc<Listing>> {
+        let slots = self.slots.0.range((id, Kind::Listing, 0)..=(id, Kind::Listing, Offset::MAX));
+        slots.filter_map(|(_, (_, slot))| if let Cached::Listing(it) = &slot.cached { Some(it) } else { None })
+    }
+
+    pub fn forget_listings(&mut self, id: PartitionId) {
+        self.retain(|of, slot| of != id || !matches!(slot.cached, Cached::Listing(_)));
     }
 
     fn retain(&mut self, keeps: impl Fn(PartitionId, &Slot) -> bool) {

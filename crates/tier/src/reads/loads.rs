@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, Offset, PartitionId, mark};
+use shoal_base::{Moment, Offset, PartitionId, earliest, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::AbortedBatches;
 
@@ -13,6 +13,7 @@ use super::MOST_LOADS;
 use super::cache::{ByOffsets, Cache, Cached, Kind, Object, ROOM};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
+use crate::name::Name;
 use crate::object::Block;
 
 /// Beyond it a read fails, and its client asks again.
@@ -30,7 +31,7 @@ pub struct Load {
 pub enum What {
     /// Objects for all before this offset were in the store when it was asked for. It may be for a search by time.
     Listing(Offset, Option<i64>),
-    Index(Box<crate::name::Name>),
+    Index(Box<Name>),
     Blocks(Arc<Object>, Vec<Block>),
 }
 
@@ -51,9 +52,9 @@ pub enum Progress {
 pub struct Loads {
     pub progress: ByOffsets<Progress>,
     /// Readers are served in the order in which they came.
-    queue: VecDeque<(Moment, Load)>,
+    queue: VecDeque<Load>,
     /// `None` for one of a partition that has been forgotten.
-    under_way: BTreeMap<u64, (usize, Option<(Moment, Load)>)>,
+    under_way: BTreeMap<u64, (usize, Option<Load>)>,
     bytes_under_way: usize,
     /// The partitions whose last load failed.
     pub failing: BTreeSet<PartitionId>,
@@ -95,40 +96,40 @@ impl Loads {
         if has_room {
             let progress = Progress::Loading { since: now, bytes: load.bytes() };
             self.progress.insert(load.id, load.kind(), load.offsets.clone(), progress);
-            self.queue.push_back((now, load));
+            self.queue.push_back(load);
         }
         has_room
     }
 
     /// Whether a load that nobody waits for yet would hold up none, and push out nothing that is wanted.
     pub fn have_room_to_spare(&self, cache: &Cache) -> bool {
-        let queued = self.queue.iter().map(|(_, load)| load.bytes());
+        let queued = self.queue.iter().map(Load::bytes);
         self.queue.len() + self.under_way.len() < MOST_LOADS / 4 * 3
             && cache.wanted_bytes + self.bytes_under_way + queued.sum::<usize>() < ROOM.get() / 4 * 3
     }
 
     pub fn poll(&mut self, now: Moment, lanes: &mut Lanes) {
         if self.retry_at.take_if(|at| *at <= now).is_some() {
-            self.progress.retain(|_, it| match *it {
-                Progress::Failed { at } if at + PAUSE <= now => false,
-                Progress::Failed { .. } => self.retry_at.replace(now + PAUSE).is_none() || true,
-                Progress::Loading { .. } => true,
+            self.progress.retain(|_, it| {
+                let Progress::Failed { at } = *it else { return true };
+                self.retry_at = earliest([self.retry_at, Some(at + PAUSE).filter(|&until| now < until)]);
+                now < at + PAUSE
             });
         }
         while self.under_way.len() < MOST_LOADS
             && self.bytes_under_way < ROOM.get() / 2
-            && let Some((since, load)) = self.queue.pop_front()
+            && let Some(load) = self.queue.pop_front()
         {
             self.bytes_under_way += load.bytes();
             let number = lanes.begin(now, Lane::Reads, &load.folder, load.work());
-            self.under_way.insert(number, (load.bytes(), Some((since, load))));
+            self.under_way.insert(number, (load.bytes(), Some(load)));
         }
     }
 
     pub fn handle_done(&mut self, now: Moment, number: u64, outcome: Option<Outcome>, cache: &mut Cache) {
         let (bytes, load) = self.under_way.remove(&number).expect("the job is of this lane");
         self.bytes_under_way -= bytes;
-        let Some((_, load)) = load else { return };
+        let Some(load) = load else { return };
         let (id, kind, offsets) = (load.id, load.kind(), load.offsets);
         self.progress.remove(id, kind, &offsets);
         self.woken.push(id);
@@ -185,8 +186,8 @@ impl Loads {
 
     pub fn forget(&mut self, id: PartitionId) {
         self.progress.retain(|of, _| of != id);
-        self.queue.retain(|(_, load)| load.id != id);
-        self.under_way.values_mut().for_each(|(_, load)| _ = load.take_if(|(_, it)| it.id == id));
+        self.queue.retain(|load| load.id != id);
+        self.under_way.values_mut().for_each(|(_, load)| _ = load.take_if(|it| it.id == id));
         self.failing.remove(&id);
         self.findings.retain(|(of, _)| *of != id);
     }

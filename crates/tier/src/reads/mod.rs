@@ -21,6 +21,7 @@ use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
 use crate::lanes::Lanes;
 use crate::listing::Listing;
+use crate::name::Name;
 
 pub const MOST_LOADS: usize = 64;
 /// Of the cache: the most that is read ahead of one reader, and that one load brings.
@@ -132,6 +133,15 @@ impl Reads {
         }
     }
 
+    /// Reads again what was missing or corrupt.
+    pub fn test(&mut self, place: &Place<'_>, offset: Offset) {
+        match self.step(place, offset, None, 0) {
+            Step::Needs(load, _) => _ = self.loads.ask(place.now, load),
+            Step::Block(offsets, ..) => self.loads.findings.push((place.id, Finding::Sound(offsets.clone(), offsets.end))),
+            _ => {}
+        }
+    }
+
     fn step(&mut self, place: &Place<'_>, offset: Offset, time: Option<i64>, load_bytes: usize) -> Step {
         let &Place { now, id, .. } = place;
         if let Some((offsets, Cached::Block(pieces, aborted))) = self.cache.get(now, id, Kind::Block, offset) {
@@ -227,9 +237,8 @@ impl Reads {
     /// Takes note of what a reader has been given from a block, and reads ahead of it.
     fn follow(&mut self, place: &Place<'_>, reader: Reader, from: Offset, span: &Span, block_end: Offset, max_bytes: usize) {
         let (key, next) = ((place.id, reader), span.offsets().end);
-        let earlier = self.streams.get(&key).filter(|it| it.next == from).map_or(0, |it| it.bytes);
         // A fetch that had no room for what it found asks for the same again.
-        let earlier = self.streams.get(&key).filter(|it| (from + 1..block_end + 1).contains(&it.next)).map_or(earlier, |it| it.bytes);
+        let earlier = self.streams.get(&key).filter(|it| (from..=block_end).contains(&it.next)).map_or(0, |it| it.bytes);
         if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
             let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>();
             self.streams.insert(key, Stream { next, bytes, used: place.now });
@@ -294,7 +303,7 @@ impl Place<'_> {
 
 /// How far the page shows that no record is as late as this, by its objects that begin before `reach`.
 fn early_until(place: &Place<'_>, listing: &Listing, reach: Offset, time: i64) -> Option<Offset> {
-    let counts = |name: &crate::name::Name| {
+    let counts = |name: &Name| {
         (listing.after..reach).contains(&name.base)
             && listing.holder_of(place.log, name.base).is_some_and(|it| it.object.name == *name)
     };
