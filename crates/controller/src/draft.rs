@@ -10,6 +10,10 @@ use shoal_metadata::{
 };
 
 use crate::history::History;
+use shoal_base::{Threshold, threshold};
+
+/// What can wait goes into the next entry once one has this many records, so that nothing holds up a verdict long.
+pub const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
 
 pub struct Draft<'a> {
     pub now: Now,

@@ -12,6 +12,7 @@ mod admin;
 mod brokers;
 mod budget;
 mod clocks;
+mod deciding;
 mod disks;
 mod draft;
 mod election_histories;
@@ -39,14 +40,13 @@ use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, HealthReport, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
+use shoal_base::{BrokerId, HealthReport, Moment, Now, Sender, Verdict, earliest};
 use shoal_metadata::{
     Acl, Admin, AgeClock, FencingToken, Image, Record, Refusal, Request, UsageReport, words,
 };
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, check_fencing_token};
+use crate::admin::SizeLimit;
 use crate::disks::Frames;
-use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::health::Health;
 use crate::history::History;
@@ -59,9 +59,6 @@ pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
 
-/// What can wait goes into the next entry once one has this many records, so that nothing holds up a verdict long.
-const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
-
 #[derive(Debug, Default)]
 pub struct Decision {
     /// To be committed as one entry.
@@ -73,9 +70,14 @@ pub struct Decision {
 }
 
 pub struct Controller {
+    history: History,
+    parts: Parts,
+}
+
+/// What works on a draft, which itself borrows the history.
+struct Parts {
     inbox: Inbox,
     creations: Creations,
-    history: History,
     reports: Reports,
     distrusted: Distrusted,
     unreadable: UnreadableReports,
@@ -86,7 +88,7 @@ pub struct Controller {
     floating: Floating,
     size_limit: SizeLimit,
     refill_at: Option<Moment>,
-    /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
+    /// The last answer of [`Controller::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
     voters_note: Option<String>,
     rng: SmallRng,
@@ -94,10 +96,9 @@ pub struct Controller {
 
 impl Controller {
     pub fn new(me: BrokerId, seed: u64, now: Now, clock: AgeClock) -> Self {
-        Self {
+        let parts = Parts {
             inbox: Inbox::default(),
             creations: Creations::default(),
-            history: History::new(me, now.at, clock),
             reports: Reports::default(),
             distrusted: Distrusted::default(),
             unreadable: UnreadableReports::default(),
@@ -111,7 +112,8 @@ impl Controller {
             wanted_voters: Vec::new(),
             voters_note: None,
             rng: SmallRng::seed_from_u64(seed),
-        }
+        };
+        Self { history: History::new(me, now.at, clock), parts }
     }
 
     /// Our broker has restarted, and has yet to register. A verdict may come first, and must not make us shrink an ISR to
@@ -125,12 +127,12 @@ impl Controller {
             Request::ReportOwedCompactions(owed) => {
                 self.history.owed_compactions.hear(now.at, from.id, owed.into_iter())
             }
-            request => self.inbox.add_request(now.at, from, request),
+            request => self.parts.inbox.add_request(now.at, from, request),
         }
     }
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
-        self.repair.handle_usage(now.at, image, from, report);
+        self.parts.repair.handle_usage(now.at, image, from, report);
     }
 
     pub fn handle_health(
@@ -141,179 +143,44 @@ impl Controller {
         from: Sender,
         report: &HealthReport,
     ) {
-        if self.health.hear(now.at, image, voters, from, report) {
-            self.resignations.hear_lost(now.at, from.id, &report.peers.lost);
+        if self.parts.health.hear(now.at, image, voters, from, report) {
+            self.parts.resignations.hear_lost(now.at, from.id, &report.peers.lost);
         }
     }
 
     pub fn load_moves(&self) -> LoadMoves {
-        self.repair.load.moves
+        self.parts.repair.load.moves
     }
 
     /// A request that a broker makes for itself.
     pub fn handle_admin(&mut self, token: u64, admin: Admin) {
-        self.inbox.add_admin(token, admin, None);
+        self.parts.inbox.add_admin(token, admin, None);
     }
 
     /// A client's request. Its fencing token must be of this term.
     pub fn handle_with_fencing_token(&mut self, token: u64, admin: Admin, fencing_token: FencingToken) {
-        self.inbox.add_admin(token, admin, Some(fencing_token));
+        self.parts.inbox.add_admin(token, admin, Some(fencing_token));
     }
 
     /// The verdict is dropped unless it is decided on while fresh.
     pub fn handle_verdict(&mut self, now: Now, verdict: Verdict) {
-        self.inbox.add_verdict(now.at, verdict);
+        self.parts.inbox.add_verdict(now.at, verdict);
     }
 
     /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
     pub fn expect_verdict(&mut self, now: Now) {
-        self.repair.give_way(now.at);
-    }
-
-    /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
-    pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
-        let is_due = self.repair.is_due(now.at)
-            || self.floating.is_due(now.at)
-            || self.health.deadline().is_some_and(|at| at <= now.at)
-            || self.frames.deadline().is_some_and(|at| at <= now.at)
-            || self.creations.deadline().is_some_and(|at| at <= now.at)
-            || self.refill_at.is_some_and(|at| at <= now.at);
-        if !self.inbox.is_ripe(now.at, image) && !is_due {
-            self.repair.review_load(now.at, image);
-            return Decision::default();
-        }
-        self.history.catch_up(now.at, image);
-        let mut draft = Draft::new(now, image, &self.history);
-
-        // Writers are waiting for this entry, so it carries nothing else.
-        let verdicts = self.inbox.take_verdicts(now.at);
-        let mut condemned = brokers::fence(&mut draft, &verdicts);
-        let is_swamped = |draft: &Draft, id| self.repair.is_swamped(now.at, draft.image(), id);
-        condemned.extend(self.health.review(&mut draft, is_swamped));
-        if draft.len() > 0 {
-            self.floating.settle(&mut draft);
-            self.frames.record(&mut draft);
-            self.inbox.forget_returns(&condemned);
-            self.repair.wake(now.at);
-            return Decision { records: draft.into_records(), ..Decision::default() };
-        }
-
-        let mut requests = self.inbox.take_requests();
-        self.frames.record_before(&mut draft, &requests);
-        self.floating.hear(&mut draft, &mut requests);
-        brokers::change_duties(&mut draft, &requests);
-        clocks::record(&mut draft, &requests);
-        let mut deletions = Vec::new();
-        for (from, request) in requests {
-            if !draft.image().is_current(from.id, from.incarnation) {
-                continue;
-            }
-            match request {
-                Request::ChangeInSync(proposals) => {
-                    proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
-                }
-                Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
-                Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
-                Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
-                Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
-
-                Request::ReportDropped(dropped) => {
-                    election_histories::hear_dropped(&mut draft, from.id, &dropped)
-                }
-                Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
-                Request::ReportRepaired(repaired) => disks::hear_repaired(&mut draft, from.id, repaired),
-                Request::ReportDamage(damaged) => {
-                    in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
-                }
-                Request::ReportVerified(verified) => {
-                    reassignment::hear_verified(&mut draft, from.id, &verified)
-                }
-                Request::GiveUp(lost) => losses::give_up(&mut draft, from.id, lost),
-                Request::ReportUnreadable { found, as_of } => {
-                    self.unreadable.hear(&mut draft, from, found, as_of)
-                }
-                Request::ReportDeletions(report) => deletions.push((from.id, report)),
-                Request::ReportMissingTopic(name) => missing_topics::hear(&mut draft, &name),
-                Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
-                Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
-                Request::ReportClock(_)
-                | Request::ReportHealth(_)
-                | Request::ReportOwedCompactions(_)
-                | Request::Register { .. }
-                | Request::Claim(_)
-                | Request::ReleaseIps(_)
-                | Request::ReportHook { .. }
-                | Request::ReadIndex(_)
-                | Request::UrgentReadIndex(_)
-                | Request::Return
-                | Request::DiskFull
-                | Request::HandOver => {}
-            }
-        }
-        for (id, follower) in self.health.review_leaders(&mut draft, &mut self.resignations) {
-            self.repair.handle_cut_off(now.at, id, follower);
-        }
-        self.reports.hold_elections(&mut draft, &self.resignations);
-        names::hear(&mut draft, &deletions);
-        self.creations.review(now.at, draft.image());
-
-        let (mut replies, mut deleted_acls, mut reassigned) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
-        while draft.len() < RECORDS_WORTH_A_COMMIT.get()
-            && desk.effort < EFFORT_A_DECISION
-            && let Some((token, admin, fencing_token)) =
-                self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
-        {
-            let admitted = fencing_token
-                .as_ref()
-                .map_or(Ok(()), |fencing_token| check_fencing_token(now.at, image, fencing_token, &admin))
-                .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
-            let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
-            let answer = admitted.and_then(|()| desk.decide(&mut draft, admin, fencing_token.as_ref()));
-            reassigned.extend(moved.filter(|_| answer.is_ok()));
-            replies.push((token, answer));
-            if !desk.deleted_acls.is_empty() {
-                deleted_acls.insert(token, std::mem::take(&mut desk.deleted_acls));
-            }
-        }
-        if desk.effort >= EFFORT_A_DECISION {
-            self.inbox.postpone_admins(now.at, admin::rest_after(desk.effort));
-        }
-        replies.extend(self.inbox.take_turned_away());
-        desk.close(&mut draft);
-        reassigned.into_iter().for_each(|id| self.repair.handle_reassigned(id));
-
-        for (from, proposal) in self.inbox.proposals.take(now.at, image) {
-            in_sync::change(&mut draft, from, &proposal);
-        }
-
-        if self.repair.is_due(now.at) {
-            if let Some(note) = self.voters_note.take() {
-                draft.note(note);
-            }
-            self.reports.prune(draft.image());
-            self.distrusted.prune(draft.image());
-            self.repair.survey(&mut draft);
-        }
-        self.floating.settle(&mut draft);
-        self.repair.review_load(now.at, draft.image());
-        if draft.len() > 0 {
-            self.repair.wake(now.at);
-        }
-        self.frames.record(&mut draft);
-        self.refill_at = budget::refill(&mut draft);
-        Decision { records: draft.into_records(), replies, deleted_acls }
+        self.parts.repair.give_way(now.at);
     }
 
     /// The voters that the metadata quorum should move to, in order of id.
     pub fn choose_voters(&mut self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
         self.history.catch_up(now.at, image);
         let wanted = voters::choose(now.at, image, &self.history, current);
-        if wanted != self.wanted_voters
+        if wanted != self.parts.wanted_voters
             && let Some(note) = voters::describe(image, current, &wanted)
         {
-            (self.wanted_voters, self.voters_note) = (wanted.clone(), Some(note));
-            self.repair.wake(now.at);
+            (self.parts.wanted_voters, self.parts.voters_note) = (wanted.clone(), Some(note));
+            self.parts.repair.wake(now.at);
         }
         wanted
     }
@@ -321,13 +188,13 @@ impl Controller {
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
-            self.inbox.deadline(),
-            self.health.deadline(),
-            self.creations.deadline(),
-            self.repair.deadline(),
-            self.floating.deadline(),
-            self.frames.deadline(),
-            self.refill_at,
+            self.parts.inbox.deadline(),
+            self.parts.health.deadline(),
+            self.parts.creations.deadline(),
+            self.parts.repair.deadline(),
+            self.parts.floating.deadline(),
+            self.parts.frames.deadline(),
+            self.parts.refill_at,
         ])
     }
 }

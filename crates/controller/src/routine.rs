@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_base::{Moment, PartitionId, Sender, mark};
 use shoal_metadata::{Image, InSyncProposal};
 
-use crate::RECORDS_WORTH_A_COMMIT;
+use crate::draft::RECORDS_WORTH_A_COMMIT;
 
 /// How long the first proposal waits for company.
 pub const ROUTINE_WAIT: Duration = Duration::from_millis(20);

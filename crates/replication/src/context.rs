@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{BrokerState, Image, Task};
 use shoal_storage::{Log, Lsn, Store};
 
-use crate::barrier::Barrier;
-use crate::catch_up::Pace;
+use crate::barrier::{Barrier, Waiting};
+use crate::catch_up::pace::Pace;
 use crate::expiry::Expiries;
-use crate::link::{LinkId, Links};
+use crate::link::Links;
 use crate::message::Session;
-use crate::notice::Notice;
+use crate::notice::{LinkId, Notice, Refusal, Waiter};
 use crate::timeouts::{ASK_AGAIN, Stopwatch};
 
 pub struct Context {
@@ -79,6 +79,35 @@ pub enum AfterSync {
 }
 
 impl Context {
+    pub fn new(me: Sender, store: Store) -> Self {
+        Self {
+            me,
+            image: Image::default(),
+            store,
+            links: Links::default(),
+            pace: Pace::default(),
+            now: Now::default(),
+            clock: Stopwatch::default(),
+            controller: None,
+            controller_since: Moment::START,
+            disk_full: false,
+            is_reverted: false,
+            overwhelmed: false,
+            comparisons: Default::default(),
+            copying: Copying::All,
+            room_for_writes: 0,
+            notices: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            watched: Vec::new(),
+            parked: Vec::new(),
+            attempts: 0,
+            rounds: 0,
+            barrier: Barrier::default(),
+            owed_compactions: Vec::new(),
+            expiries: Expiries::default(),
+        }
+    }
+
     pub fn log(&self, id: PartitionId) -> &Log {
         self.store.log(id).expect("a log is open while it has a role")
     }
@@ -103,6 +132,36 @@ impl Context {
     /// Waits for all that has been written so far.
     pub fn after_sync(&mut self, then: AfterSync) {
         self.unsynced.push_back((self.store.written(), then));
+    }
+
+    /// For a refusal that a deposed leader would give wrongly.
+    pub fn refuse_once_confirmed(&mut self, id: PartitionId, waiter: Waiter, refusal: Refusal) {
+        let (round, since) = (self.next_round(), self.now.at);
+        self.barrier.waiters.push_back(Waiting { id, round, since, waiter, refusal: Some(refusal) });
+        self.barrier.review_by(since);
+    }
+
+    pub fn fail_confirmations(&mut self, id: PartitionId) {
+        let failed = self.barrier.waiters.iter().filter(|it| it.id == id);
+        self.notices.extend(failed.map(|it| it.notice(Err(Refusal::NotLeader))));
+        self.barrier.waiters.retain(|it| it.id != id);
+    }
+
+    /// The controller lets others lead a log that must be compacted before it can be read.
+    /// The report leaves with the next poll, and so before the sync that lets a leader vouch for the log.
+    pub fn report_if_compaction_is_owed(&mut self, id: PartitionId) {
+        let log = self.log(id);
+        self.owed_compactions.extend(log.must_compact_first(log.start()).then_some(id));
+    }
+
+    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
+        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
+            return Err(Refusal::DiskTrouble);
+        }
+        if self.controller.is_none() && self.image.settings().writes_need_controller {
+            return Err(Refusal::TooFewReplicas);
+        }
+        Ok(())
     }
 }
 

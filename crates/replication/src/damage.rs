@@ -12,12 +12,11 @@ use shoal_base::{BrokerId, Moment, Offset, PartitionId};
 use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
 use shoal_storage::{Log, Lookup, Unfitting};
 
-use crate::Replicas;
+use crate::asks::Asks;
 use crate::context::{Asked, Context};
 use crate::message::{Message, Repairing, Session};
-use crate::replacing::offer_for_replacement;
-use crate::review::Asks;
-use crate::role::Role;
+use crate::replacing::Replacements;
+use crate::role::{Role, Roles};
 use crate::timeouts::ASK_AGAIN;
 
 /// Patches take no credit on their link, so only a few are asked for at a time.
@@ -116,38 +115,34 @@ impl Damage {
     }
 }
 
-impl Context {
-    /// Whether the log lacks anything that another copy may have. What has raised an alarm does not count against it.
-    pub fn needs_repairing(&self, id: PartitionId) -> bool {
-        let is_lost = |ours: &Range<Offset>| {
-            self.image.lost_offsets(id).any(|lost| lost.start <= ours.start && ours.end <= lost.end)
-        };
-        self.log(id).damage().any(|ours| !is_lost(&ours))
-    }
+/// The logs of this broker that have damage.
+#[derive(Default)]
+pub struct Repairs {
+    damaged: BTreeMap<PartitionId, Damage>,
 }
 
-impl Role {
-    /// The sessions in which one log has proved to be a prefix of the other.
-    fn matched_sessions(&self) -> Vec<(BrokerId, Session)> {
-        match self {
-            Self::Leader(leader) => leader.matched_sessions().collect(),
-            Self::Follower(follower) if follower.has_begun() => vec![(follower.leader, follower.session)],
-            _ => Vec::new(),
-        }
+impl Repairs {
+    pub fn note_damage(&mut self, id: PartitionId) {
+        self.damaged.entry(id).or_default();
     }
-}
 
-impl Replicas {
+    pub fn damage_of(&self, id: PartitionId) -> Option<&Damage> {
+        self.damaged.get(&id)
+    }
+
+    pub fn needs_review(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
     /// Adds what the controller should hear of now.
-    pub(crate) fn review_damage(&mut self, asks: &mut Asks) {
-        let cx = &mut self.cx;
+    pub fn review(&mut self, cx: &mut Context, roles: &mut Roles, asks: &mut Asks) {
         let ended = self.damaged.extract_if(.., |&id, _| !cx.store.log(id).is_some_and(Log::is_damaged));
         asks.repaired.extend(ended.filter(|(_, damage)| !damage.was_reported).map(|(id, _)| id));
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unrepaired_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             // They are taken in every role, so that none is older than the last review.
             let bad_reads = cx.store.take_bad_reads(id);
-            match self.roles.get_mut(&id) {
+            match roles.get_mut(&id) {
                 Some(Role::Leader(leader)) => {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
                     if has_lasted && damage.vain_yields < MOST_VAIN_YIELDS && leader.strands_a_suspect(cx) {
@@ -169,7 +164,7 @@ impl Replicas {
                 replicas.filter(|r| r.replica_state == ReplicaState::Trusted && cx.image.is_live(r.broker));
             let (ours, mut others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if matches!(self.roles.get(&id), Some(Role::Leader(_))) {
+            if matches!(roles.get(&id), Some(Role::Leader(_))) {
                 // A broker that has been demoted for a stall cannot take over.
                 others.retain(|&it| cx.image.broker(it).is_some_and(|it| it.fitness() != Fitness::Stalled));
             }
@@ -181,12 +176,12 @@ impl Replicas {
                 asks.damage.extend(damage.report.is_due(cx).then_some(id));
             }
         }
-        self.ask_for_patches();
+        self.ask_for_patches(cx, roles);
     }
 
     /// The logs that have waited longest go first.
-    fn ask_for_patches(&mut self) {
-        let (now, cx) = (self.cx.now.at, &mut self.cx);
+    fn ask_for_patches(&mut self, cx: &mut Context, roles: &Roles) {
+        let now = cx.now.at;
         let (mut due, resting): (Vec<_>, Vec<_>) =
             self.damaged.iter_mut().partition(|(_, damage)| damage.next_want <= now);
         let mut awaited = resting.iter().filter(|(_, damage)| damage.awaits_answer).count();
@@ -197,10 +192,8 @@ impl Replicas {
                     (damage.turn + 1, MOST_DOUBLINGS.min(damage.late_answers + 1));
             }
             // Followers get the leader's empty batches as a patch.
-            let leader = self
-                .roles
-                .get(&id)
-                .and_then(|role| if let Role::Leader(it) = role { Some(it) } else { None });
+            let leader =
+                roles.get(&id).and_then(|role| if let Role::Leader(it) = role { Some(it) } else { None });
             let may_fill = leader.is_some_and(|leader| leader.may_step_over_skips(cx));
             let given_up = if may_fill { cx.given_up_damage(id) } else { Vec::new() };
             if !given_up.is_empty() {
@@ -210,7 +203,7 @@ impl Replicas {
             if !lost.is_empty() {
                 cx.store.step_over(now, id, &lost, false);
             }
-            let mut sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            let mut sources = roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
             // A follower of another generation may have holes there, and so is the last resort.
             let is_current =
                 |&(broker, _): &_| leader.is_some_and(|it| it.shares_generation_with(cx, broker));
@@ -231,17 +224,25 @@ impl Replicas {
         }
     }
 
-    pub(crate) fn handle_repairing(&mut self, from: BrokerId, session: Session, said: Repairing) {
-        let (id, cx) = (session.partition, &mut self.cx);
+    pub fn handle_repairing(
+        &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
+        replacements: &mut Replacements,
+        from: BrokerId,
+        session: Session,
+        said: Repairing,
+    ) {
+        let id = session.partition;
         let is_matched = |role: &&mut Role| role.matched_sessions().contains(&(from, session));
-        let Some(role) = self.roles.get_mut(&id).filter(is_matched) else { return };
+        let Some(role) = roles.get_mut(&id).filter(is_matched) else { return };
         if let Some(offsets) = wanted(cx.log(id), &said) {
             if let Some(answer) = answer(cx, id, offsets) {
                 cx.links.send(from, &Message::Repairing(session, answer));
             }
             return;
         }
-        offer_for_replacement(cx, &mut self.wants, id, &said);
+        replacements.offer(cx, id, &said);
         let Some(damage) = self.damaged.get_mut(&id) else { return };
         (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
         let is_of_no_use = match said {
@@ -271,21 +272,8 @@ impl Replicas {
         }
     }
 
-    /// Some or all of the log's damage is gone.
-    pub(crate) fn handle_repaired(&mut self, id: PartitionId) {
-        match self.roles.get_mut(&id) {
-            Some(Role::Leader(leader)) => {
-                leader.review_generation(&mut self.cx);
-                leader.feed_the_stranded(&mut self.cx);
-            }
-            Some(Role::Follower(follower)) => follower.review_damage(&mut self.cx),
-            _ => {}
-        }
-    }
-
     /// What to tell the controller, if the metadata does not show what we cannot read.
-    pub fn unreported_damage(&self) -> Option<Request> {
-        let (cx, reported) = (&self.cx, &self.own_registration()?.unreadable);
+    pub fn unreported(&self, cx: &Context, reported: &Unreadable) -> Option<Request> {
         let mut found = Unreadable::default();
         for (&id, damage) in &self.damaged {
             let Some((log, partition)) = cx.store.log(id).zip(cx.image.partition(id)) else { continue };

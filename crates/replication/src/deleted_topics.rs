@@ -4,8 +4,7 @@
 
 use shoal_metadata::{DeletionReport, Request};
 
-use crate::Replicas;
-use crate::context::Asked;
+use crate::context::{Asked, Context};
 use crate::notice::Output;
 
 #[derive(Default)]
@@ -20,25 +19,21 @@ impl DeletionReporter {
     pub fn needs_review(&self) -> bool {
         self.has_news || self.owed.is_some()
     }
-}
 
-impl Replicas {
     /// To be called once an image has been acted on.
-    pub(crate) fn note_deletions(&mut self) {
-        let reporter = &mut self.deletion_reporter;
-        reporter.has_news = reporter.owed.is_some() || self.cx.image.deleted_names().holds().next().is_some();
+    pub fn note_image(&mut self, cx: &Context) {
+        self.has_news = self.owed.is_some() || cx.image.deleted_names().holds().next().is_some();
     }
 
-    pub(crate) fn report_deletions(&mut self, outputs: &mut Vec<Output>) {
-        let (reporter, cx) = (&mut self.deletion_reporter, &self.cx);
-        if std::mem::take(&mut reporter.has_news) {
+    pub fn report(&mut self, cx: &Context, outputs: &mut Vec<Output>) {
+        if std::mem::take(&mut self.has_news) {
             let owed = DeletionReport::owed_by(cx.me.id, &cx.image);
-            if owed != reporter.owed {
-                (reporter.owed, reporter.asked) = (owed, Asked::default());
+            if owed != self.owed {
+                (self.owed, self.asked) = (owed, Asked::default());
             }
         }
-        if let Some(owed) = &reporter.owed
-            && reporter.asked.again(cx)
+        if let Some(owed) = &self.owed
+            && self.asked.again(cx)
         {
             outputs.push(Output::Ask(Request::ReportDeletions(owed.clone())));
         }

@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, Threshold, threshold};
-use shoal_storage::{Fingerprint, Lookup};
-
-use crate::context::Context;
+use shoal_storage::{Fingerprint, Lookup, Store};
 
 const SHOWN_AT_ONCE: Threshold<usize> = threshold!("replication: batches that are compared at once", 1024, 2);
 
@@ -31,17 +29,18 @@ impl Fingerprints {
     }
 
     /// `None` while they load.
-    pub fn read(cx: &mut Context, id: PartitionId, from: Offset) -> Option<Self> {
+    pub fn read(store: &mut Store, id: PartitionId, from: Offset) -> Option<Self> {
         /// So much that a batch's own size hardly counts.
         const EACH: usize = 1 << 30;
-        let (first, end) = (from.max(cx.log(id).start()), cx.log(id).end());
-        if let kept @ [.., last] = cx.log(id).evicted_fingerprints(first) {
+        let log = store.log(id).expect("only an open log is compared");
+        let (first, end) = (from.max(log.start()), log.end());
+        if let kept @ [.., last] = log.evicted_fingerprints(first) {
             return Some(Self { from, until: last.end, batches: Some(kept.to_vec()) });
         }
-        match cx.store.read_with_overhead(id, first, end, (SHOWN_AT_ONCE.get() + 1) * EACH, EACH) {
+        match store.read_with_overhead(id, first, end, (SHOWN_AT_ONCE.get() + 1) * EACH, EACH) {
             Lookup::Loading => None,
             Lookup::Damaged => {
-                let until = cx.log(id).damage().map(|it| it.end).find(|&it| it > first).unwrap_or(end);
+                let until = store.log(id)?.damage().map(|it| it.end).find(|&it| it > first).unwrap_or(end);
                 Some(Self { from, until, batches: None })
             }
             Lookup::Found(batches) => {

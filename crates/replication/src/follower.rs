@@ -1,13 +1,13 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
-use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers};
+use shoal_metadata::ReplicaState;
+use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers, Provenance};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
-use crate::replacing::become_outdated;
 use crate::safekeeping::{delete_before, may_cut, note_match};
 
 pub struct Follower {
@@ -110,7 +110,7 @@ impl Follower {
             FromFollower::Leave(position)
         } else {
             let from = position.committed - Offset::from(!is_in_sync());
-            let shown = cx.log(id).is_in_memory(from).then(|| Fingerprints::read(cx, id, from));
+            let shown = cx.log(id).is_in_memory(from).then(|| Fingerprints::read(&mut cx.store, id, from));
             FromFollower::Follow(position, shown.flatten().unwrap_or_default())
         };
         cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
@@ -119,7 +119,7 @@ impl Follower {
     /// Answers `Show`, once the batches have been loaded.
     pub fn show(&mut self, cx: &mut Context) {
         if let Some(shown) =
-            self.showing_from.and_then(|from| Fingerprints::read(cx, self.session.partition, from))
+            self.showing_from.and_then(|from| Fingerprints::read(&mut cx.store, self.session.partition, from))
         {
             self.showing_from = None;
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Shown(shown)));
@@ -334,4 +334,20 @@ fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
         cx.store.discard_damage(id);
     }
     may_discard
+}
+
+/// Once readers may have seen the leader's holes, a copy with others must not win an election against it. Without a stamp it
+/// cannot, and it gets none until it has been replaced.
+fn become_outdated(
+    cx: &mut Context,
+    id: PartitionId,
+    leader: Provenance,
+    has_our_basis: bool,
+    is_served: bool,
+) {
+    cx.store.compare_generations(id, leader, has_our_basis);
+    let replica_state = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.replica_state);
+    if is_served && cx.log(id).is_outdated() && replica_state != Some(ReplicaState::Trusted) {
+        cx.store.clear_stamp(id);
+    }
 }

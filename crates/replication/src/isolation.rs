@@ -1,14 +1,28 @@
 //! A broker that hears from nobody has probably been replaced, and would never learn of it. It sends its
 //! clients away, to brokers that know.
 
-use crate::Replicas;
+use shoal_base::Moment;
+
+use crate::context::Context;
 use crate::notice::{Notice, Refusal};
-use crate::role::Role;
+use crate::role::{Role, Roles};
 use crate::timeouts::{ASK_AGAIN, GIVE_UP, SLOW};
 
-impl Replicas {
-    pub(crate) fn review_isolation(&mut self) {
-        let cx = &mut self.cx;
+#[derive(Default)]
+pub struct Contact {
+    /// Neither a controller nor any peer has been heard for seconds.
+    pub is_cut_off: bool,
+    /// Every peer has fallen silent, which may be the start of being cut off.
+    pub peers_just_fell_silent: bool,
+    pinged_at: Moment,
+}
+
+impl Contact {
+    pub fn needs_review(&self) -> bool {
+        self.is_cut_off || self.peers_just_fell_silent
+    }
+
+    pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
         let adrift = cx.controller.is_none();
         if adrift && cx.now.at - self.pinged_at >= ASK_AGAIN {
             self.pinged_at = cx.now.at;
@@ -18,15 +32,15 @@ impl Replicas {
         self.peers_just_fell_silent =
             shortest_silence.is_some_and(|silence| (2 * SLOW..=GIVE_UP).contains(&silence));
         let cut_off = adrift && shortest_silence > Some(GIVE_UP);
-        if cut_off && !self.cut_off {
+        if cut_off && !self.is_cut_off {
             tracing::warn!("cut off from the controller and from every peer: sending clients elsewhere");
-            for (&id, role) in &mut self.roles {
+            for (&id, role) in roles.iter_mut() {
                 if let Role::Leader(leader) = role {
                     leader.fail_waiting(cx, Refusal::NotLeader);
                     cx.notices.push_back(Notice::Readable(id));
                 }
             }
         }
-        self.cut_off = cut_off;
+        self.is_cut_off = cut_off;
     }
 }

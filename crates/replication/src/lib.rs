@@ -11,9 +11,9 @@
 //!
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
+mod asks;
 mod barrier;
 mod catch_up;
-mod confirming;
 mod context;
 mod damage;
 mod deleted_topics;
@@ -21,34 +21,29 @@ mod expiry;
 mod fingerprints;
 mod follower;
 mod follower_reads;
-mod frames;
-mod inbox;
 mod inquiry;
 mod isolation;
 mod leader;
 mod link;
 mod message;
 mod notice;
-mod owed_compactions;
 mod peer_health;
-mod read;
 mod replacing;
 mod replicas;
-mod review;
 mod role;
 mod safekeeping;
-mod serve;
 mod skips;
+mod soundness;
 mod strays;
 mod timeouts;
 mod usage;
 mod verification;
 
 pub use barrier::{Arrival, Claim, Passage};
-pub use inquiry::Inquiry;
-pub use link::{LARGEST_FRAME, LinkId};
-pub use notice::{Notice, Output, Refusal, Waiter, Written};
-pub use read::{Isolation, Offsets, Read};
+pub use link::LARGEST_FRAME;
+pub use message::Inquiry;
+pub use notice::{LinkId, Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;
-pub use serve::Leading;
+pub use replicas::read::{Isolation, Offsets, Read};
+pub use replicas::serve::Leading;
 pub use shoal_storage::{Pick, Reader};

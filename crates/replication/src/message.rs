@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, History, PastProducers, Patch, Provenance, Reign};
+use shoal_storage::{Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign};
 
-use crate::barrier::Change;
+use crate::barrier::changes::Change;
 use crate::fingerprints::Fingerprints;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -231,4 +231,27 @@ impl FromLeader {
             _ => 0,
         }
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    Ask(Vec<(PartitionId, Question)>),
+    Answer(Vec<(PartitionId, Answer)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub last: Option<Reign>,
+    pub last_committed: Option<Fingerprint>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub to: Question,
+    pub epoch: LeaderEpoch,
+    pub history: History,
+    /// Every replica that could succeed the leader has its records up to here, or they are deleted.
+    pub confirmed: Offset,
+    /// The leader has another batch in the place of the one that it was shown.
+    pub has_other_batch: bool,
 }

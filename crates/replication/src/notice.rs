@@ -6,7 +6,11 @@ use shoal_base::{BrokerId, Frame, Offset, PartitionId, PeerHealth, Sender};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
-use crate::{Inquiry, LinkId};
+use crate::message::Inquiry;
+
+/// The driver's name for a connection. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
 
 /// The caller's own name for something that it waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -10,15 +10,16 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Lag, LatePeer, Lateness, Moment, Now, PeerHealth, long_pause, mark};
+use shoal_base::{BrokerId, Lag, LatePeer, Lateness, Moment, PeerHealth, long_pause, mark};
 use shoal_metadata::Image;
 use smallvec::SmallVec;
 
-use crate::Replicas;
+use crate::context::Context;
+use crate::link::harm::OVERDUE;
 use crate::link::{AnswerTimes, Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
-use crate::role::Role;
+use crate::role::{Role, Roles};
 use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
@@ -27,12 +28,6 @@ const TIMES_THE_MEDIAN: u32 = 6;
 /// Where waits are short but for a few spikes, those set too high a bar. It is then this many times the median peer's
 /// typical wait, though never under twice its longest, or chance would pick a culprit among peers that all have spikes.
 const TIMES_THE_TYPICAL: u32 = 15;
-/// An ordinary machine's hiccups are shorter than this. So much harm fills the bucket, too.
-const OVERDUE: Duration = Duration::from_millis(500);
-/// The bucket leaks this share of the time that passes.
-const LEAK: f64 = 0.025;
-/// One late answer adds at most this much, so that it takes several hiccups to fill the bucket, however long they are.
-const MOST_AT_ONCE: Duration = Duration::from_millis(120);
 
 /// How often a finding is repeated, and a peer of interest is probed if we have nothing to send it.
 const AGAIN: Duration = Duration::from_millis(100);
@@ -56,29 +51,6 @@ struct Waits {
     peer: BrokerId,
     longest: Duration,
     typical: Duration,
-}
-
-/// What we hold against one peer.
-#[derive(Default)]
-pub struct Harm {
-    level: Duration,
-    /// A moving average of its answers.
-    typical: Duration,
-    /// When the peer's answers were last weighed.
-    as_of: Moment,
-    /// With whether it was of a long pause.
-    reported: Option<(Moment, (Lateness, bool))>,
-}
-
-impl Harm {
-    /// Weighs the longest answer since the last call, which was `late_by` so much. Returns whether the bucket overflows.
-    fn add(&mut self, now: Moment, late_by: Duration) -> bool {
-        let passed = now - std::mem::replace(&mut self.as_of, now);
-        // Writes that wait at the same time count once.
-        let level = self.level.saturating_sub(passed.mul_f64(LEAK)) + late_by.min(passed).min(MOST_AT_ONCE);
-        self.level = level.min(OVERDUE);
-        level > OVERDUE
-    }
 }
 
 impl Comparison {
@@ -144,19 +116,15 @@ impl Comparison {
             lost: Vec::new(),
         }));
     }
-}
 
-impl Replicas {
-    /// To be called about twice a second. Returns the peers that we have lost, who may be unable to say so, or not know it.
-    pub fn check_links(&mut self, now: Now) -> Vec<BrokerId> {
-        self.set_time(now);
-        self.ping_leaders_of_readers();
-        let cx = &mut self.cx;
+    /// Returns the peers that we have lost, who may be unable to say so, or not know it.
+    pub fn check_links(&mut self, cx: &mut Context, roles: &mut Roles) -> Vec<BrokerId> {
+        let now = cx.now;
         cx.store.probe();
-        let is_due = now.at - self.comparison.pinged_at >= PING_EVERY;
+        let is_due = now.at - self.pinged_at >= PING_EVERY;
         if is_due {
-            self.comparison.pinged_at = now.at;
-            if let Some(&id) = self.roles.keys().next() {
+            self.pinged_at = now.at;
+            if let Some(&id) = roles.keys().next() {
                 cx.store.touch(id);
             }
         }
@@ -166,7 +134,7 @@ impl Replicas {
             cx.links.peers().filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > UNREACHABLE);
         let unlinked = Vec::from_iter(unlinked.map(|peer| peer.who.id));
         if !unlinked.is_empty() {
-            for role in self.roles.values_mut() {
+            for role in roles.values_mut() {
                 if let Role::Leader(leader) = role {
                     leader.handle_lost_links(cx, &unlinked);
                 }

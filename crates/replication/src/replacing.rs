@@ -5,13 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Moment, Offset, PartitionId};
-use shoal_metadata::ReplicaState;
-use shoal_storage::Provenance;
 
-use crate::Replicas;
 use crate::context::Context;
 use crate::message::{Message, Repairing, Session};
-use crate::role::Role;
+use crate::role::{Role, Roles};
 use crate::timeouts::ASK_AGAIN;
 
 /// Each takes the room of a segment, and patches take no credit on their link.
@@ -19,38 +16,25 @@ const MOST_AT_ONCE: usize = 4;
 /// Within one session, no answer comes only for offsets that the leader has deleted.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
-pub type Wants = BTreeMap<PartitionId, Want>;
+#[derive(Default)]
+pub struct Replacements {
+    wants: BTreeMap<PartitionId, Want>,
+}
 
-pub struct Want {
+struct Want {
     session: Session,
     again_at: Moment,
     /// The leader cannot read the offsets, so other logs go first.
     is_refused: bool,
 }
 
-/// Once readers may have seen the leader's holes, a copy with others must not win an election against it. Without a stamp it
-/// cannot, and it gets none until it has been replaced.
-pub fn become_outdated(
-    cx: &mut Context,
-    id: PartitionId,
-    leader: Provenance,
-    has_our_basis: bool,
-    is_served: bool,
-) {
-    cx.store.compare_generations(id, leader, has_our_basis);
-    let replica_state = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.replica_state);
-    if is_served && cx.log(id).is_outdated() && replica_state != Some(ReplicaState::Trusted) {
-        cx.store.clear_stamp(id);
-    }
-}
-
-impl Replicas {
-    pub(crate) fn review_replacements(&mut self) {
-        let (now, cx) = (self.cx.now.at, &mut self.cx);
+impl Replacements {
+    pub fn review(&mut self, cx: &mut Context, roles: &Roles) {
+        let now = cx.now.at;
         self.wants.retain(|_, want| now < want.again_at);
         let mut busy = 0;
         for id in Vec::from_iter(cx.store.logs_being_replaced()) {
-            let Some(Role::Follower(follower)) = self.roles.get(&id) else {
+            let Some(Role::Follower(follower)) = roles.get(&id) else {
                 cx.store.stop_replacing(id);
                 continue;
             };
@@ -68,21 +52,21 @@ impl Replicas {
             }
         }
     }
-}
 
-/// It may be the answer to what the log's damage wants instead, and then does no harm.
-pub fn offer_for_replacement(cx: &mut Context, wants: &mut Wants, id: PartitionId, answer: &Repairing) {
-    let (now, asked) = (cx.now.at, wants.remove(&id));
-    match answer {
-        Repairing::Patch(patch) => cx.store.replace(now, id, patch),
-        Repairing::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
-            Some(lost) => cx.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end)),
-            None => {
-                let refused = |want| (id, Want { again_at: now + ASK_AGAIN, is_refused: true, ..want });
-                wants.extend(asked.map(refused));
-            }
-        },
-        Repairing::Want(_) | Repairing::WantAnew(_) | Repairing::Loading => {}
+    /// It may be the answer to what the log's damage wants instead, and then does no harm.
+    pub fn offer(&mut self, cx: &mut Context, id: PartitionId, answer: &Repairing) {
+        let (now, asked) = (cx.now.at, self.wants.remove(&id));
+        match answer {
+            Repairing::Patch(patch) => cx.store.replace(now, id, patch),
+            Repairing::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
+                Some(lost) => cx.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end)),
+                None => {
+                    let refused = |want| (id, Want { again_at: now + ASK_AGAIN, is_refused: true, ..want });
+                    self.wants.extend(asked.map(refused));
+                }
+            },
+            Repairing::Want(_) | Repairing::WantAnew(_) | Repairing::Loading => {}
+        }
     }
 }
 

@@ -7,12 +7,10 @@
 //! its caller is run again when that is done.
 
 use shoal_base::{LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::{Image, Request, SetAside};
+use shoal_metadata::Image;
 use shoal_storage::{Certainty, Log, Parting};
 
-use crate::Replicas;
 use crate::context::Context;
-use crate::role::Role;
 
 /// For the records from where the log parts from the leader's.
 pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
@@ -72,36 +70,4 @@ fn doubted_from(cx: &Context, id: PartitionId) -> Option<Offset> {
         return Some(0);
     }
     cx.image.election_history(id)?.doubted_from(agreed)
-}
-
-impl Replicas {
-    pub(crate) fn handle_set_aside(&mut self, id: PartitionId) {
-        match self.roles.get_mut(&id) {
-            Some(Role::Follower(follower)) if follower.is_setting_aside() => {
-                follower.open_session(&mut self.cx)
-            }
-            Some(_) => {}
-            None => {
-                let image = self.cx.image.clone();
-                self.assume_role(&image, id);
-                if self.roles.contains_key(&id) {
-                    self.find_partners(&image);
-                    self.retry_early_follows();
-                }
-            }
-        }
-    }
-
-    /// What to tell the controller, if the metadata does not show the files that we have set aside.
-    pub fn unreported_set_aside(&self) -> Option<Request> {
-        let of = |certainty| self.cx.store.set_aside_files().filter(move |file| file.certainty == certainty);
-        let files = SetAside {
-            committed_files: of(Certainty::Committed).count() as u32,
-            unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
-            newest_committed: of(Certainty::Committed)
-                .max_by_key(|file| file.number)
-                .map(ToString::to_string),
-        };
-        (self.own_registration()?.set_aside != files).then_some(Request::ReportSetAside(files))
-    }
 }

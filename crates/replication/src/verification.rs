@@ -9,60 +9,47 @@
 use std::collections::BTreeMap;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Partition, ReassignmentRole, ReplicaState};
+use shoal_metadata::{Partition, ReplicaState};
 
-use crate::Replicas;
 use crate::context::{Asked, Context};
-use crate::role::Role;
+use crate::role::{Role, Roles};
 
-pub enum Verification {
+enum Verification {
     /// The move waits for our word.
     Staying(Asked),
     /// Our leader waits for a session in which we no longer call our log damaged.
     Arriving,
 }
 
-pub type Verifications = BTreeMap<PartitionId, Verification>;
+#[derive(Default)]
+pub struct Verifications(BTreeMap<PartitionId, Verification>);
 
-impl Context {
-    /// Whether no leader may vouch for this log, since it lacks or may lack something that another copy has.
-    pub fn may_need_repairing(&self, id: PartitionId) -> bool {
-        self.needs_repairing(id)
-            || self.log(id).is_outdated()
-            || !self.store.is_sound(id) && self.is_arriving(id)
+impl Verifications {
+    pub fn needs_review(&self) -> bool {
+        !self.0.is_empty()
     }
 
-    pub fn is_arriving(&self, id: PartitionId) -> bool {
-        let ours = self.image.partition(id).and_then(|it| it.replica(self.me.id));
-        ours.is_some_and(|replica| {
-            replica.reassignment_role == ReassignmentRole::Arriving && !replica.is_in_sync()
-        })
-    }
-}
-
-impl Replicas {
     /// To be called with each state of a partition of ours, before it is given a role.
-    pub(crate) fn plan_verification(&mut self, id: PartitionId, partition: &Partition) {
-        let (cx, planned) = (&mut self.cx, self.verifications.get(&id));
+    pub fn plan(&mut self, cx: &mut Context, roles: &Roles, id: PartitionId, partition: &Partition) {
+        let planned = self.0.get(&id);
         let verification = if partition.awaits_word_of(cx.me.id) {
             if matches!(planned, Some(Verification::Staying(_))) {
                 return;
             }
             Verification::Staying(Asked::default())
-        } else if cx.is_arriving(id) && !self.roles.contains_key(&id) && cx.log(id).end() > 0 {
+        } else if cx.is_arriving(id) && !roles.contains_key(&id) && cx.log(id).end() > 0 {
             Verification::Arriving
         } else {
             return;
         };
         cx.store.verify(id);
-        self.verifications.insert(id, verification);
+        self.0.insert(id, verification);
     }
 
     /// Adds the partitions, with their versions, whose moves the controller may now end.
-    pub(crate) fn review_verifications(&mut self, verified: &mut Vec<(PartitionId, u32)>) {
-        let cx = &mut self.cx;
-        self.verifications.retain(|&id, verification| {
-            let (partition, role) = (cx.image.partition(id), self.roles.get_mut(&id));
+    pub fn review(&mut self, cx: &mut Context, roles: &mut Roles, verified: &mut Vec<(PartitionId, u32)>) {
+        self.0.retain(|&id, verification| {
+            let (partition, role) = (cx.image.partition(id), roles.get_mut(&id));
             match (verification, partition, role) {
                 (Verification::Staying(asked), Some(partition), Some(_))
                     if partition.awaits_word_of(cx.me.id) =>

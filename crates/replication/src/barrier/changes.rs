@@ -82,17 +82,17 @@ impl Proposals {
         }
     }
 
-    pub(super) fn forget_settled(&mut self, image: &Image) {
+    pub fn forget_settled(&mut self, image: &Image) {
         self.open.retain(|&id, (version, _)| image.partition(id).is_some_and(|it| it.version == *version));
         let brokers = self.open.values().flat_map(|(_, brokers)| brokers).copied();
         self.brokers = Vec::from_iter(BTreeSet::from_iter(brokers));
     }
 
-    pub(super) fn of(&self, id: PartitionId) -> &[BrokerId] {
+    pub fn of(&self, id: PartitionId) -> &[BrokerId] {
         self.open.get(&id).map_or(&[], |(_, brokers)| brokers)
     }
 
-    pub(super) fn brokers(&self) -> &[BrokerId] {
+    pub fn brokers(&self) -> &[BrokerId] {
         &self.brokers
     }
 }

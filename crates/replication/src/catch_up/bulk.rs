@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use shoal_base::mark;
 
-use crate::{LinkId, Output};
+use crate::notice::{LinkId, Output};
 
 pub struct Connections {
     address: SocketAddr,

@@ -5,33 +5,32 @@
 //! Both keep a [window] in flight that covers the round trip, and both obey the broker's [pace].
 
 mod bulk;
-mod pace;
+pub mod pace;
 mod receiver;
 mod rounds;
 mod sender;
-mod window;
+pub mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Moment, Now, PartitionId, Threshold, threshold};
+use shoal_base::{BrokerId, Moment};
 
-pub use self::pace::{Hurry, Pace};
-use self::receiver::Receiver;
+use self::receiver::Receivers;
 use self::sender::Sender;
-pub use self::window::Window;
+use self::window::RANGE_BYTES;
+use crate::context::Context;
 use crate::message::{Session, Transfer};
-use crate::{LinkId, Output, Replicas};
+use crate::notice::{LinkId, Output};
+use crate::role::Roles;
 
-/// The other sizes of a transfer are multiples of this.
-pub const RANGE_BYTES: Threshold<usize> = threshold!("replication: bytes of a range", 1 << 20, 256);
 /// What all transfers together may be reading or have in flight. Each follower can have one range whatever the others have.
 const MOST_RANGES: usize = 128;
 
 #[derive(Default)]
 pub struct CatchUp {
     senders: BTreeMap<BrokerId, Sender>,
-    receivers: BTreeMap<PartitionId, Receiver>,
+    pub receivers: Receivers,
     transfers_begun: u64,
     /// Counts the polls that sent something, so that each follower in turn goes first.
     turn: usize,
@@ -43,65 +42,68 @@ impl CatchUp {
     pub fn needs_review(&self) -> bool {
         !self.senders.is_empty() || !self.receivers.is_empty()
     }
-}
 
-impl Replicas {
     /// Answers [`Output::DialBulk`].
-    pub fn handle_bulk_dialed(&mut self, now: Now, address: SocketAddr, connection: Option<LinkId>) {
-        self.set_time(now);
-        match self.catch_up.senders.values_mut().find(|sender| sender.connections.is_dialing(address)) {
-            Some(sender) => sender.handle_dialed(&mut self.cx, connection),
-            None => connection.into_iter().for_each(|it| self.cx.links.hang_up(it, &self.cx.clock)),
+    pub fn handle_dialed(&mut self, cx: &mut Context, address: SocketAddr, connection: Option<LinkId>) {
+        match self.senders.values_mut().find(|sender| sender.connections.is_dialing(address)) {
+            Some(sender) => sender.handle_dialed(cx, connection),
+            None => connection.into_iter().for_each(|it| cx.links.hang_up(it, &cx.clock)),
         }
     }
 
-    pub(crate) fn handle_bulk_down(&mut self, connection: LinkId) {
-        self.catch_up.senders.values_mut().for_each(|sender| sender.handle_down(&mut self.cx, connection));
+    pub fn handle_down(&mut self, cx: &mut Context, connection: LinkId) {
+        self.senders.values_mut().for_each(|sender| sender.handle_down(cx, connection));
     }
 
-    pub(crate) fn handle_transfer(&mut self, from: BrokerId, session: Session, number: u64, said: Transfer) {
+    pub fn handle_transfer(
+        &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
+        from: BrokerId,
+        session: Session,
+        number: u64,
+        said: Transfer,
+    ) {
         match said {
-            Transfer::Begin => self.begin_receiving(from, session, number),
-            Transfer::End => self.end_receiving(session, number),
+            Transfer::Begin => self.receivers.begin(cx, roles, from, session, number),
+            Transfer::End => self.receivers.end(cx, session, number),
             Transfer::Answer(answer) => {
-                if let Some(sender) = self.catch_up.senders.get_mut(&from) {
-                    sender.handle_answer(&mut self.cx, &mut self.roles, session.partition, number, answer);
+                if let Some(sender) = self.senders.get_mut(&from) {
+                    sender.handle_answer(cx, roles, session.partition, number, answer);
                 }
             }
         }
     }
 
-    pub(crate) fn feed_laggards(&mut self, outputs: &mut Vec<Output>) {
-        let (cx, catch_up) = (&mut self.cx, &mut self.catch_up);
+    pub fn feed_laggards(&mut self, cx: &mut Context, roles: &mut Roles, outputs: &mut Vec<Output>) {
         cx.pace.advance(cx.now.at, cx.image.settings().rebuild_bytes_per_second);
         while let Some(range) = cx.store.next_range() {
-            catch_up.senders.values_mut().for_each(|sender| sender.handle_loaded(&range));
+            self.senders.values_mut().for_each(|sender| sender.handle_loaded(&range));
         }
-        catch_up.senders.retain(|_, sender| sender.is_of_use(cx));
-        catch_up.due = None;
+        self.senders.retain(|_, sender| sender.is_of_use(cx));
+        self.due = None;
 
         let is_behind =
-            cx.links.peers().filter(|it| it.has_backlog() || catch_up.senders.contains_key(&it.who.id));
+            cx.links.peers().filter(|it| it.has_backlog() || self.senders.contains_key(&it.who.id));
         let mut followers: Vec<_> = is_behind.map(|peer| peer.who.id).collect();
-        let (first, sent_before) = (catch_up.turn % followers.len().max(1), cx.pace.sent);
+        let (first, sent_before) = (self.turn % followers.len().max(1), cx.pace.sent);
         followers.rotate_left(first);
         for to in followers {
-            self.feed_rounds(to);
-            if let Some(sender) = self.catch_up.senders.get_mut(&to) {
-                sender.send(&mut self.cx, &mut self.roles, outputs);
+            self.feed_rounds(cx, roles, to);
+            if let Some(sender) = self.senders.get_mut(&to) {
+                sender.send(cx, roles, outputs);
             }
         }
-        let (cx, catch_up) = (&mut self.cx, &mut self.catch_up);
-        let held: usize = catch_up.senders.values().map(Sender::held_bytes).sum();
+        let held: usize = self.senders.values().map(Sender::held_bytes).sum();
         let mut room = (MOST_RANGES * RANGE_BYTES.get()).saturating_sub(held);
-        catch_up.senders.values_mut().for_each(|sender| sender.load(cx, &mut self.roles, &mut room));
-        catch_up.turn += usize::from(cx.pace.sent > sent_before);
-        catch_up.due = catch_up.due.or(cx.pace.deadline());
+        self.senders.values_mut().for_each(|sender| sender.load(cx, roles, &mut room));
+        self.turn += usize::from(cx.pace.sent > sent_before);
+        self.due = self.due.or(cx.pace.deadline());
     }
 
     /// Drops the transfers whose sessions have ended.
-    pub(crate) fn review_transfers(&mut self) {
-        self.catch_up.senders.values_mut().for_each(|sender| sender.review(&mut self.cx, &mut self.roles));
-        self.review_receivers();
+    pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
+        self.senders.values_mut().for_each(|sender| sender.review(cx, roles));
+        self.receivers.review(cx, roles);
     }
 }

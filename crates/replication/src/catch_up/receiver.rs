@@ -3,20 +3,18 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use shoal_base::BrokerId;
-use shoal_base::{Now, Offset, PartitionId, Sender, mark};
+use shoal_base::{BrokerId, Offset, PartitionId, Sender, mark};
 use shoal_storage::ReceivedRange;
 
-use crate::Replicas;
 use crate::context::Context;
 use crate::message::{Message, RangeHead, Session, Transfer, TransferAnswer};
-use crate::role::Role;
+use crate::role::{Role, Roles};
 
 /// More than any leader has in flight.
 const MOST_EARLY_BYTES: usize = 256 << 20;
 const MOST_EARLY_RANGES: usize = 1 << 14;
 
-pub struct Receiver {
+struct Receiver {
     leader: Sender,
     session: Session,
     number: u64,
@@ -41,17 +39,27 @@ fn spare_bytes(cx: &Context, id: PartitionId) -> u64 {
     if cx.is_arriving(id) { cx.room_for_writes } else { 0 }
 }
 
-impl Replicas {
-    fn is_following(&self, leader: BrokerId, session: Session) -> bool {
-        matches!(self.roles.get(&session.partition), Some(Role::Follower(it)) if it.is_in(leader, session) && it.has_begun())
+#[derive(Default)]
+pub struct Receivers(BTreeMap<PartitionId, Receiver>);
+
+impl Receivers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub(super) fn begin_receiving(&mut self, from: BrokerId, session: Session, number: u64) {
-        let (id, is_following) = (session.partition, self.is_following(from, session));
-        let Some(leader) = self.cx.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
+        from: BrokerId,
+        session: Session,
+        number: u64,
+    ) {
+        let (id, is_following) = (session.partition, is_following(roles, from, session));
+        let Some(leader) = cx.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else {
             return;
         };
-        let (cx, (early, early_bytes, high_watermark, told_written)) = (&mut self.cx, Default::default());
+        let (early, early_bytes, high_watermark, told_written) = Default::default();
         let receiver = Receiver {
             leader,
             session,
@@ -62,24 +70,23 @@ impl Replicas {
             high_watermark,
             told_written,
         };
-        self.catch_up.receivers.insert(id, receiver);
+        self.0.insert(id, receiver);
         cx.store.begin_receiving(cx.now.at, id, spare_bytes(cx, id));
-        self.go_on_receiving(id);
+        self.go_on(cx, roles, id);
     }
 
     /// From a connection that another broker has dialled for its transfers.
-    pub fn handle_bulk_frame(&mut self, now: Now, frame: Bytes) {
-        self.set_time(now);
+    pub fn handle_frame(&mut self, cx: &mut Context, roles: &Roles, frame: Bytes) {
         let Ok((head, batches)) = postcard::take_from_bytes::<RangeHead>(&frame) else { return };
         let (id, batches) = (head.partition, frame.slice_ref(batches));
         let is_for = |it: &Receiver| {
-            (head.runs, head.transfer) == ((it.leader.incarnation, self.cx.me.incarnation), it.number)
-                && self.is_following(it.leader.id, it.session)
+            (head.runs, head.transfer) == ((it.leader.incarnation, cx.me.incarnation), it.number)
+                && is_following(roles, it.leader.id, it.session)
         };
-        if !self.catch_up.receivers.get(&id).is_some_and(is_for) {
+        if !self.0.get(&id).is_some_and(is_for) {
             return;
         }
-        let (cx, Some(receiver)) = (&mut self.cx, self.catch_up.receivers.get_mut(&id)) else { return };
+        let Some(receiver) = self.0.get_mut(&id) else { return };
         mark!("replication: a range overtakes another", if head.offsets.start > receiver.next);
         receiver.early_bytes += batches.len();
         if !(receiver.next..=head.offsets.end).contains(&head.offsets.start)
@@ -96,28 +103,25 @@ impl Replicas {
             if offsets.start < basis.whole_from() {
                 cx.store.rest_on(id, basis);
             }
-            let arrived = cx.store.timekeeper().time(now).earlier_by(age_ms);
+            let arrived = cx.store.timekeeper().time(cx.now).earlier_by(age_ms);
             let range = ReceivedRange { batches, until: offsets.end, high_watermark, arrived, ends_segment };
             cx.store.receive(id, range, spare_bytes(cx, id));
         }
     }
 
     /// Tells the leader what the store has done.
-    pub(crate) fn go_on_receiving(&mut self, id: PartitionId) {
-        let Some(&Receiver { leader, session, number, .. }) = self.catch_up.receivers.get(&id) else {
+    pub fn go_on(&mut self, cx: &mut Context, roles: &mut Roles, id: PartitionId) {
+        let Some(&Receiver { leader, session, number, .. }) = self.0.get(&id) else {
             return;
         };
-        let Some(written) =
-            self.cx.store.received_until(id).filter(|_| self.is_following(leader.id, session))
+        let Some(written) = cx.store.received_until(id).filter(|_| is_following(roles, leader.id, session))
         else {
-            return self.end_receiving(session, number);
+            return self.end(cx, session, number);
         };
-        let (Some(receiver), Some(Role::Follower(follower))) =
-            (self.catch_up.receivers.get_mut(&id), self.roles.get_mut(&id))
+        let (Some(receiver), Some(Role::Follower(follower))) = (self.0.get_mut(&id), roles.get_mut(&id))
         else {
             return;
         };
-        let cx = &mut self.cx;
         if receiver.told_written.replace(written) != Some(written) {
             receiver.answer(cx, TransferAnswer::Written(written));
         }
@@ -127,21 +131,24 @@ impl Replicas {
         }
     }
 
-    pub(super) fn end_receiving(&mut self, session: Session, number: u64) {
+    pub fn end(&mut self, cx: &mut Context, session: Session, number: u64) {
         let id = session.partition;
-        if self.catch_up.receivers.get(&id).is_some_and(|it| (it.session, it.number) == (session, number))
-            && let Some(receiver) = self.catch_up.receivers.remove(&id)
+        if self.0.get(&id).is_some_and(|it| (it.session, it.number) == (session, number))
+            && let Some(receiver) = self.0.remove(&id)
         {
-            self.cx.store.stop_receiving(id);
-            receiver.answer(&mut self.cx, TransferAnswer::Ended);
+            cx.store.stop_receiving(id);
+            receiver.answer(cx, TransferAnswer::Ended);
         }
     }
 
-    pub(super) fn review_receivers(&mut self) {
-        let ended =
-            self.catch_up.receivers.values().filter(|it| !self.is_following(it.leader.id, it.session));
+    pub fn review(&mut self, cx: &mut Context, roles: &Roles) {
+        let ended = self.0.values().filter(|it| !is_following(roles, it.leader.id, it.session));
         for (session, number) in Vec::from_iter(ended.map(|it| (it.session, it.number))) {
-            self.end_receiving(session, number);
+            self.end(cx, session, number);
         }
     }
+}
+
+fn is_following(roles: &Roles, leader: BrokerId, session: Session) -> bool {
+    matches!(roles.get(&session.partition), Some(Role::Follower(it)) if it.is_in(leader, session) && it.has_begun())
 }

@@ -8,87 +8,90 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, PartitionId, Threshold, mark, threshold};
 
-use super::Hurry;
+use super::CatchUp;
+use super::pace::Hurry;
 use super::sender::Sender;
-use crate::Replicas;
-use crate::leader::{BATCH_OVERHEAD, Fed};
+use crate::context::Context;
+use crate::leader::feeding::{BATCH_OVERHEAD, Fed};
 use crate::link::backlog::Backlog;
-use crate::role::Role;
+use crate::role::{Role, Roles};
 
 const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", 1 << 20, 2 << 10);
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
-impl Replicas {
-    pub(super) fn feed_rounds(&mut self, to: BrokerId) {
-        let is_ready = |replicas: &mut Self| {
-            let least_hurry = replicas.cx.pace.least_hurry();
-            replicas.cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
+impl CatchUp {
+    pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
+        let is_ready = |cx: &mut Context| {
+            let least_hurry = cx.pace.least_hurry();
+            cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
         };
-        if is_ready(self) && self.feed_round(to, Self::next_laggard) && is_ready(self) {
+        if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
             mark!("replication: rounds of catching up overlap");
-            self.catch_up.due = Some(self.cx.now.at);
+            self.due = Some(cx.now.at);
         }
-        while self.cx.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
-            self.feed_round(to, Self::next_awaited);
+        while cx.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
+            self.feed_round(cx, roles, to, next_awaited);
         }
-    }
-
-    fn next_laggard(&self, _: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
-        let may_read = backlog.loading.len() < READS_IN_FLIGHT.get();
-        let queues = backlog.queues[self.cx.pace.least_hurry() as usize..].iter_mut().rev();
-        queues.filter(|_| may_read).find_map(VecDeque::pop_front)
-    }
-
-    fn next_awaited(&self, to: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
-        while let Some(id) = backlog.awaited.pop_front() {
-            let is_awaited = matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.awaits(to));
-            if is_awaited && backlog.loading.len() < READS_IN_FLIGHT.get() {
-                return Some(id);
-            }
-            backlog.queue(Hurry::Urgent).push_back(id);
-        }
-        None
     }
 
     /// Sends each partition in turn one piece, which is no more than one read brings. Returns whether the round was filled.
     fn feed_round(
         &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
         to: BrokerId,
-        next: fn(&Self, BrokerId, &mut Backlog) -> Option<PartitionId>,
+        next: fn(&Context, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
-        let Some(peer) = self.cx.links.peer(to) else { return false };
+        let Some(peer) = cx.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
         while left > 0
-            && let Some(id) = next(self, to, &mut backlog)
+            && let Some(id) = next(cx, roles, to, &mut backlog)
         {
-            let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
-            let least_hurry = self.cx.pace.least_hurry();
-            match leader.feed(&mut self.cx, to, left, least_hurry) {
+            let Some(Role::Leader(leader)) = roles.get_mut(&id) else { continue };
+            let least_hurry = cx.pace.least_hurry();
+            match leader.feed(cx, to, left, least_hurry) {
                 Fed::Piece { batches, bytes, hurry, more } => {
                     left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
-                    self.cx.pace.charge(hurry, bytes);
+                    cx.pace.charge(hurry, bytes);
                     let queue = if leader.awaits(to) { &mut backlog.awaited } else { backlog.queue(hurry) };
                     queue.extend(more.then_some(id));
                 }
                 Fed::Transfer { session, from, hurry } => {
-                    self.catch_up.transfers_begun += 1;
-                    let sender = self.catch_up.senders.entry(to).or_insert_with(|| Sender::new(who, link_id));
-                    sender.begin(&mut self.cx, session, self.catch_up.transfers_begun, from, hurry);
+                    self.transfers_begun += 1;
+                    let sender = self.senders.entry(to).or_insert_with(|| Sender::new(who, link_id));
+                    sender.begin(cx, session, self.transfers_begun, from, hurry);
                 }
                 Fed::Loading => backlog.loading.push((id, leader.awaits(to))),
                 Fed::Later(hurry) => backlog.queue(hurry).push_back(id),
                 Fed::Nothing => {}
             }
         }
-        if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
+        if let Some(link) = cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
             if left < ROUND_BYTES.get() {
-                backlog.note_round(self.cx.now.at, link.sent, ROUND_BYTES.get() - left);
-                link.answer_times.excuse_a_round(self.cx.now.at);
+                backlog.note_round(cx.now.at, link.sent, ROUND_BYTES.get() - left);
+                link.answer_times.excuse_a_round(cx.now.at);
             }
             link.backlog = backlog;
         }
         left == 0
     }
+}
+
+fn next_laggard(cx: &Context, _: &Roles, _: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
+    let may_read = backlog.loading.len() < READS_IN_FLIGHT.get();
+    let queues = backlog.queues[cx.pace.least_hurry() as usize..].iter_mut().rev();
+    queues.filter(|_| may_read).find_map(VecDeque::pop_front)
+}
+
+fn next_awaited(_: &Context, roles: &Roles, to: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
+    while let Some(id) = backlog.awaited.pop_front() {
+        let is_awaited = matches!(roles.get(&id), Some(Role::Leader(leader)) if leader.awaits(to));
+        if is_awaited && backlog.loading.len() < READS_IN_FLIGHT.get() {
+            return Some(id);
+        }
+        backlog.queue(Hurry::Urgent).push_back(id);
+    }
+    None
 }

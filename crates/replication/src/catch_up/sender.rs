@@ -8,17 +8,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, Offset, PartitionId, Threshold, encode, mark, threshold};
 use shoal_storage::LoadedRange;
 
 use super::bulk::Connections;
-use super::{Hurry, RANGE_BYTES, Window};
+use super::pace::Hurry;
+use super::window::{RANGE_BYTES, Window};
 use crate::context::Context;
-use crate::leader::Leader;
 use crate::message::{Message, RangeHead, Session, Transfer, TransferAnswer};
-use crate::role::Role;
-use crate::{LinkId, Output};
+use crate::notice::{LinkId, Output};
+use crate::role::Roles;
 
 /// An interruption costs the segment that is under way, so a longer one is split: after so many ranges, or this time.
 const RANGES_OF_A_SEGMENT: Threshold<usize> = threshold!("replication: ranges of a segment", 128, 2);
@@ -34,8 +33,6 @@ const CONNECTIONS: Range<usize> = 2..17;
 const RANGES_OF_A_CONNECTION: usize = 6;
 /// Moves follow each other with pauses, and a new connection is slow at first.
 const LINGER: Duration = Duration::from_secs(2);
-
-type Roles = FxHashMap<PartitionId, Role>;
 
 pub struct Sender {
     to: shoal_base::Sender,
@@ -101,10 +98,6 @@ impl Slot {
     }
 }
 
-fn leader_of(roles: &mut Roles, id: PartitionId) -> Option<&mut Leader> {
-    if let Role::Leader(leader) = roles.get_mut(&id)? { Some(leader) } else { None }
-}
-
 impl Sender {
     pub fn new(to: shoal_base::Sender, link: LinkId) -> Self {
         let (round_trip, window, logs, turns, slots, used_at) = Default::default();
@@ -154,9 +147,7 @@ impl Sender {
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
                 log.adopted = until;
-                leader_of(roles, id)
-                    .into_iter()
-                    .for_each(|it| it.note_transferred(self.to.id, log.session, end));
+                roles.leader(id).into_iter().for_each(|it| it.note_transferred(self.to.id, log.session, end));
                 self.finish_if_adopted(cx, roles, id);
             }
             TransferAnswer::Adopted { .. } => {}
@@ -208,7 +199,7 @@ impl Sender {
         for (id, session, stage) in
             Vec::from_iter(self.logs.iter().map(|(&id, log)| (id, log.session, log.stage)))
         {
-            match leader_of(roles, id).and_then(|leader| leader.may_transfer(cx, self.to.id, session)) {
+            match roles.leader(id).and_then(|leader| leader.may_transfer(cx, self.to.id, session)) {
                 Some(false) if stage != Stage::Ending => self.break_off(cx, id),
                 Some(_) => {}
                 None => _ = self.forget(id),
@@ -276,7 +267,7 @@ impl Sender {
             && let Content::Loaded(until, batches) = &self.slots[at].content
         {
             let (id, until, batches) = (self.slots[at].id, *until, batches.clone());
-            if leader_of(roles, id).is_some_and(|leader| {
+            if roles.leader(id).is_some_and(|leader| {
                 leader.may_transfer(cx, self.to.id, self.logs[&id].session) == Some(true)
             }) {
                 self.send_slot(cx, at, until, batches, outputs);
@@ -346,7 +337,7 @@ impl Sender {
 
     /// The follower will adopt no more, and goes on with batches.
     fn finish(&mut self, cx: &mut Context, roles: &mut Roles, id: PartitionId) {
-        if let Some((log, leader)) = self.forget(id).zip(leader_of(roles, id)) {
+        if let Some((log, leader)) = self.forget(id).zip(roles.leader(id)) {
             leader.end_transfer(cx, self.to.id, log.session);
         }
     }

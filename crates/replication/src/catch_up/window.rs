@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use shoal_base::mark;
+use shoal_base::{Threshold, mark, threshold};
 
+/// The other sizes of a transfer are multiples of this.
+pub const RANGE_BYTES: Threshold<usize> = threshold!("replication: bytes of a range", 1 << 20, 256);
 const LONGEST_QUEUE: Duration = Duration::from_millis(75);
 
 #[derive(Default)]

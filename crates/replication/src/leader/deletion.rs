@@ -8,52 +8,13 @@
 //! - **A follower never skips a tombstone.** The leader purges none that a follower in session has yet to be
 //!   sent, and one that comes back too late for a tombstone must drop its log and copy the leader's.
 
-use shoal_base::{BrokerId, Offset, mark};
+use shoal_base::{Offset, PartitionId, mark};
 use shoal_metadata::Task;
 use shoal_storage::{Cutoffs, Log};
 
-use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::context::Context;
-use crate::message::{Compaction, FromLeader, Message, Position, Session};
-
-/// What a leader and one follower have said about deletion in their present session.
-pub struct Deletions {
-    session: Session,
-    told: Cutoffs,
-    /// The follower holds nothing before this, or will not by the time that it first reports a sync.
-    start: Offset,
-    /// How far our log was purged when the session began, which is all that the follower has allowed for.
-    pub purged: Offset,
-    /// What it was last told about [tombstones](super::tombstones), and what it has answered.
-    pub compaction: Option<Compaction>,
-    pub promised: Offset,
-}
-
-impl Deletions {
-    pub fn new(session: Session) -> Self {
-        Self { session, told: Cutoffs::default(), start: 0, purged: 0, compaction: None, promised: 0 }
-    }
-
-    pub fn note_promise(&mut self, session: Session, before: Offset) {
-        if session == self.session {
-            self.promised = before;
-        }
-    }
-
-    pub fn confirm(&mut self, session: Session, start: Offset) {
-        if session == self.session {
-            self.start = self.start.max(start.min(self.told.start));
-        }
-    }
-}
-
-impl Progress {
-    /// Nobody is vouched for without this, since it could then be elected and serve what has been deleted.
-    pub(super) fn has_deleted(&self, start: Offset) -> bool {
-        self.deletions.as_ref().map_or(0, |deletions| deletions.start) >= start
-    }
-}
+use crate::message::{FromLeader, Message, Position};
 
 /// Whether a follower that has our log up to `end` may hold a value whose tombstone we can no longer send.
 ///
@@ -65,31 +26,37 @@ pub fn would_miss_tombstones(log: &Log, end: Offset, purged: Offset) -> bool {
     would_miss
 }
 
-impl Leader {
-    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+#[derive(Default)]
+pub struct Deletion {
+    /// How much of the log is to go. Our own log follows once the followers have been dealt with.
+    expired: Cutoffs,
+}
+
+impl Deletion {
+    pub fn add(&mut self, expired: Cutoffs) {
         self.expired = self.expired.furthest(expired);
-        self.watch(cx);
     }
 
     /// For a follower whose log has proved to be a prefix of ours. Returns the cutoffs that it must apply, and
     /// how far our log is purged.
-    pub(super) fn compare_deletions(
+    pub fn compare(
         &mut self,
         cx: &mut Context,
-        broker: BrokerId,
+        id: PartitionId,
+        follower: Option<&mut Progress>,
         theirs: Position,
     ) -> (Cutoffs, Offset) {
         // An earlier leader deleted this. Their log is a prefix of ours, so the offset is of our history.
         if theirs.start > self.expired.start {
             self.expired.start = theirs.start;
-            cx.store.raise_start(self.id, theirs.start.min(cx.log(self.id).committed()));
+            cx.store.raise_start(id, theirs.start.min(cx.log(id).committed()));
         }
         // A purge that has been decided, and has yet to happen, would overtake this follower.
-        if theirs.end < cx.log(self.id).cutoffs().purge {
-            cx.store.call_off_purge(self.id);
+        if theirs.end < cx.log(id).cutoffs().purge {
+            cx.store.call_off_purge(id);
         }
-        let (cutoffs, purged) = (cx.log(self.id).cutoffs(), cx.log(self.id).purged());
-        if let Some(deletions) = self.follower(broker).and_then(|follower| follower.deletions.as_mut()) {
+        let (cutoffs, purged) = (cx.log(id).cutoffs(), cx.log(id).purged());
+        if let Some(deletions) = follower.and_then(|follower| follower.deletions.as_mut()) {
             (deletions.told, deletions.start, deletions.purged) =
                 (cutoffs, theirs.start.max(cutoffs.start), purged);
         }
@@ -97,21 +64,21 @@ impl Leader {
     }
 
     /// Takes the next steps towards deleting what has expired. Returns whether any remain.
-    pub(super) fn review_deletion(&mut self, cx: &mut Context) -> bool {
-        let (id, log) = (self.id, cx.log(self.id));
+    pub fn review(&mut self, cx: &mut Context, id: PartitionId, followers: &mut [Progress]) -> bool {
+        let log = cx.log(id);
         self.expired = self.expired.furthest(log.cutoffs());
         let (Cutoffs { start, purge }, committed) = (self.expired, log.committed());
 
-        if self.followers.iter().all(|follower| !is_yet_to_be_sent(cx, follower, purge)) {
+        if followers.iter().all(|follower| !is_yet_to_be_sent(cx, follower, purge)) {
             cx.store.purge_before(id, purge);
         }
         mark!("replication: a purge waits for a follower", if cx.log(id).cutoffs().purge < purge);
         let cutoffs = Cutoffs { start, ..cx.log(id).cutoffs() };
         let mut all_told = true;
-        for follower in &mut self.followers {
+        for follower in followers.iter_mut() {
             all_told &= tell(cx, follower, cutoffs);
         }
-        if start <= committed && !self.followers.iter().any(|follower| holds_up(cx, follower, start)) {
+        if start <= committed && !followers.iter().any(|follower| holds_up(cx, follower, start)) {
             cx.store.raise_start(id, start);
         }
         !all_told || cx.log(id).cutoffs() != self.expired

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Offset, mark};
+use shoal_base::{BrokerId, Offset, mark};
 use shoal_metadata::ReplicaState;
 use shoal_storage::Lookup;
 
 use super::Leader;
 use super::deletion::would_miss_tombstones;
-use super::progress::{Feed, Progress};
-use crate::catch_up::{Hurry, RANGE_BYTES};
+use super::progress::{Feed, LastTransfer, Progress};
+use crate::catch_up::pace::Hurry;
+use crate::catch_up::window::RANGE_BYTES;
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
 
@@ -18,13 +19,6 @@ use crate::message::{FromLeader, Message, Session};
 pub const BATCH_OVERHEAD: usize = 1 << 10;
 /// A busy log always has more on disk by the time that a transfer ends, and only batches can reach its end.
 const BETWEEN_TRANSFERS: Duration = Duration::from_secs(10);
-
-/// The last transfer to a follower, which says nothing of any other session.
-#[derive(Clone, Copy)]
-pub struct LastTransfer {
-    session: Session,
-    ended_at: Option<Moment>,
-}
 
 /// What came of feeding a follower that is behind.
 pub enum Fed {
@@ -139,11 +133,11 @@ impl Leader {
 
     /// Whether producers are waiting for this follower.
     pub fn awaits(&self, broker: BrokerId) -> bool {
-        !self.waiting.is_empty() && self.followers.iter().any(|it| it.broker == broker && it.counts())
+        self.writes.are_waiting() && self.followers.iter().any(|it| it.broker == broker && it.counts())
     }
 
     pub fn feed_the_stranded(&mut self, cx: &mut Context) {
-        for follower in &mut self.followers {
+        for follower in self.followers.iter_mut() {
             if let Some((_, peer)) = follower.stranded_at.take().zip(cx.links.peer(follower.broker)) {
                 peer.fall_behind(self.id);
             }

@@ -21,7 +21,7 @@ impl Leader {
         if !log.generation().knows(skips) || !log.has_basis_of(log.provenance()) {
             mark!("replication: a leader begins a generation");
             cx.store.begin_generation(id, Generation::begun(cx.me.incarnation, cx.now.at, skips));
-            for follower in &mut self.followers {
+            for follower in self.followers.iter_mut() {
                 follower.is_damaged |= follower.replica_state != ReplicaState::Trusted;
             }
             self.matched_sessions().for_each(|(to, session)| tell(cx, to, session, true));

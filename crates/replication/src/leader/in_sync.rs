@@ -4,15 +4,15 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, mark};
-use shoal_metadata::{InSyncProposal, ReplicaState, Task};
+use shoal_metadata::{ReplicaState, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
 use super::progress::{Feed, Progress};
-use crate::context::{Asked, Context};
+use crate::asks::Asks;
+use crate::context::Context;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
-use crate::review::Asks;
 use crate::timeouts::{
     ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE,
 };
@@ -30,7 +30,7 @@ impl Leader {
     /// Returns whether anything is still outstanding.
     pub fn review(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
         let lags: SmallVec<[_; 4]> = self.followers.iter().map(|follower| lag(cx, follower)).collect();
-        if self.proposal.is_none() {
+        if self.proposer.proposal.is_none() {
             self.rethink(cx, &lags);
             self.let_damage_go(cx);
         }
@@ -40,41 +40,51 @@ impl Leader {
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
         let is_unreachable = |(follower, &lag): (&Progress, _)| {
-            self.stuck && lag > UNREACHABLE && !is_fed(cx, follower) || lag > SLOW && is_lost(cx, follower)
+            self.writes.stuck && lag > UNREACHABLE && !is_fed(cx, follower)
+                || lag > SLOW && is_lost(cx, follower)
         };
-        let alone = (self.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
+        let alone = (self.writes.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
-        if is_our_fault && self.has_successor() && self.asked.again(cx) {
+        if is_our_fault && self.followers.has_successor() && self.proposer.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
-        } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
-            asks.proposals.extend(self.proposal.as_deref().cloned());
-        } else if self.proposal.is_none() && self.must_cut_uncommitted_tail(cx, &lags) && self.asked.again(cx)
+        } else if self.proposer.proposal.is_some()
+            && self.proposer.asked.again_after(cx, self.pause_between_asks(&lags))
+        {
+            asks.proposals.extend(self.proposer.proposal.as_deref().cloned());
+        } else if self.proposer.proposal.is_none()
+            && self.must_cut_uncommitted_tail(cx, &lags)
+            && self.proposer.asked.again(cx)
         {
             asks.renewals.push((self.id, self.epoch));
         }
 
-        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks) | self.review_tombstones(cx);
+        let is_deleting = self.review_deletion(cx, asks);
         let log = cx.log(self.id);
-        let awaits_only_the_controller = self.proposal.is_some()
+        let awaits_only_the_controller = self.proposer.proposal.is_some()
             && lags.iter().all(Duration::is_zero)
             && self.pause_between_asks(&lags) == ASK_AGAIN_AT_LEISURE;
         self.watched = is_deleting
-            || self.stuck
-            || self.write_stall.is_on()
+            || self.writes.need_review()
             || log.committed() < log.end()
-            || !self.waiting.is_empty()
-            || !self.doubted.is_empty()
             || !awaits_only_the_controller
-                && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
-        if !self.watched && self.proposal.is_some() {
+                && (self.proposer.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
+        if !self.watched && self.proposer.proposal.is_some() {
             cx.parked.push(self.id);
         }
         self.watched
     }
 
+    /// Returns whether any step remains.
+    fn review_deletion(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
+        let is_too_early = cx.now.at < self.predecessors_serve_until(cx);
+        self.deletion.review(cx, self.id, &mut self.followers)
+            | self.settled_start.review(cx, self.id, self.epoch, &self.followers, asks)
+            | self.tombstones.review(cx, self.id, self.epoch, &mut self.followers, is_too_early)
+    }
+
     pub fn has_long_write_stall(&self, now: Moment) -> bool {
-        self.write_stall.is_long(now)
+        self.writes.write_stall.is_long(now)
     }
 
     fn pause_between_asks(&self, lags: &[Duration]) -> Duration {
@@ -82,7 +92,7 @@ impl Leader {
             self.followers.iter().filter(|it| it.live && it.replica_state == ReplicaState::Trusted).count();
         let all_prompt =
             self.followers.iter().zip(lags).all(|(it, &lag)| !it.counts() || it.live && lag < SLOW);
-        let writable = !self.stuck && 1 + trusted >= self.min_isr && all_prompt;
+        let writable = !self.writes.stuck && 1 + trusted >= self.followers.min_isr && all_prompt;
         if writable { ASK_AGAIN_AT_LEISURE } else { ASK_AGAIN }
     }
 
@@ -91,18 +101,15 @@ impl Leader {
         self.followers.iter().zip(lags).any(|(it, &lag)| lag >= SLOW && self.needless_from(cx, it).is_some())
     }
 
-    fn has_successor(&self) -> bool {
-        self.followers.iter().any(|follower| follower.live && follower.replica_state == ReplicaState::Trusted)
-    }
-
+    /// Proposes another in-sync set, if a follower is to be vouched for or dropped.
     fn rethink(&mut self, cx: &mut Context, lags: &[Duration]) {
         let keeping_up =
             self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
-        let short_handed = 1 + keeping_up.clone().count() < self.min_isr;
+        let short_handed = 1 + keeping_up.clone().count() < self.followers.min_isr;
         // A sidelined follower is in the ISR only for as long as the others are too few.
         let healthy = keeping_up
             .filter(|(f, _)| f.replica_state == ReplicaState::Trusted && !cx.is_sidelined(f.broker));
-        let can_spare_sidelined = 1 + healthy.count() >= self.min_isr;
+        let can_spare_sidelined = 1 + healthy.count() >= self.followers.min_isr;
         let judge = |(follower, &lag): (&Progress, _)| match can_spare_sidelined
             && cx.is_sidelined(follower.broker)
         {
@@ -129,7 +136,7 @@ impl Leader {
         let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
-        let keeps_the_slow = 1 + prompt < self.min_isr;
+        let keeps_the_slow = 1 + prompt < self.followers.min_isr;
         // Nor will one that has long been out of reach, and while it is in sync on record nobody sees that writes stop.
         let (links, clock) = (&mut cx.links, &cx.clock);
         let long_late = judged().filter(|&(.., lag)| lag > LOST_FOR_GOOD).map(|(f, ..)| f.broker);
@@ -140,7 +147,7 @@ impl Leader {
         };
         let drops =
             judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
-        if !(admits || drops) || undecided || 1 + prompt < self.safe_isr {
+        if !(admits || drops) || undecided || 1 + prompt < self.followers.safe_isr {
             return;
         }
         mark!("replication: a leader vouches below the topic's minimum", if admits && keeps_the_slow);
@@ -154,8 +161,7 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        self.proposal = Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members }));
-        self.asked = Asked::default();
+        self.proposer.propose(self.id, members);
     }
 
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
@@ -174,7 +180,7 @@ impl Leader {
         // than what the last leader acknowledged.
         let holds_all = follower.durability.records.synced >= Some(log.committed())
             && follower.durability.high_watermark.synced
-                >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
+                >= Some(self.writes.acknowledged.max(log.committed().min(self.epoch_start)))
             && follower.has_deleted(log.start())
             && follower.promised() >= log.promised();
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
@@ -203,8 +209,8 @@ impl Leader {
     /// can do without it, or if no replica could ever take its place. Until then it goes on as the second copy
     /// of new writes.
     fn let_damage_go(&mut self, cx: &mut Context) {
-        let irreplaceable = self.followers.len() < self.safe_isr;
-        for follower in &mut self.followers {
+        let irreplaceable = self.followers.len() < self.followers.safe_isr;
+        for follower in self.followers.iter_mut() {
             let spare =
                 !follower.counts() || (irreplaceable && follower.replica_state == ReplicaState::Suspect);
             let Some(session) = follower.would_cut else { continue };
@@ -225,18 +231,18 @@ impl Leader {
     }
 
     fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
-        self.give_up_doubted(cx, GIVE_UP);
+        self.writes.give_up_doubted(cx, GIVE_UP);
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
-        let oldest_write = self.waiting.iter().map(|write| cx.now.at - write.since).max();
+        let oldest_write = self.writes.longest_wait(cx.now.at);
         let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
-        let is_overdue = followers_lag.max(own_lag).max(oldest_write.unwrap_or_default()) > GIVE_UP;
-        self.write_stall.review(cx.now.at, is_overdue);
-        self.stuck = self.isr_size() < self.safe_isr || is_overdue;
-        if self.stuck {
+        let is_overdue = followers_lag.max(own_lag).max(oldest_write) > GIVE_UP;
+        self.writes.write_stall.review(cx.now.at, is_overdue);
+        self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue;
+        if self.writes.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
-            let is_too_small = self.isr_size() < self.min_isr;
+            let is_too_small = self.followers.isr_size() < self.followers.min_isr;
             let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
         }

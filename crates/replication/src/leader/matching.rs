@@ -3,70 +3,17 @@
 //! One run wrote all records of a [reign](shoal_storage::Reign), so two logs agree up to any offset at which they have the
 //! same. That fails only if its machine was reverted to a snapshot with its memory, and wrote the same offsets again. The
 //! second record cannot be committed while an in-sync copy has the first. So the batches above the lower of the two high
-//! watermarks are compared one by one. `testing/model` shows that each rule here is needed.
+//! watermarks are compared one by one. `crates/model` shows that each rule here is needed.
 
-use shoal_base::{BrokerId, Offset, PartitionId, mark};
+use shoal_base::{BrokerId, Offset, mark};
 use shoal_metadata::ReplicaState;
-use shoal_storage::{Fingerprint, Log};
+use shoal_storage::Log;
 
 use super::Leader;
+use super::prefix::{Finding, Matching};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::Fingerprints;
 use crate::message::{FromLeader, Message, Position, Session};
-
-/// A comparison of batches that is under way. The session carries none meanwhile.
-pub struct Matching {
-    session: Session,
-    theirs: Position,
-    /// Where it began, and how far the logs have been alike since.
-    from: Offset,
-    alike_until: Offset,
-    /// `None` while the follower has yet to answer.
-    shown: Option<Fingerprints>,
-    /// A follower that does not show what it is asked for is not asked again.
-    asked_from: Option<Offset>,
-}
-
-enum Finding {
-    Alike,
-    DifferFrom(Offset),
-    NotShown,
-    Loading,
-}
-
-impl Matching {
-    fn go_on(&mut self, cx: &mut Context, id: PartitionId, counts: bool) -> Finding {
-        loop {
-            let (log, theirs) = (cx.log(id), self.theirs);
-            let (start, committed) = (log.start().max(theirs.start), log.committed().min(theirs.committed));
-            let next = self.alike_until.max(start);
-            self.alike_until = next;
-            if next >= theirs.end.min(log.end()) {
-                return Finding::Alike;
-            }
-            let Some(shown) = self.shown.as_ref().filter(|it| (it.from..it.until).contains(&next)) else {
-                return Finding::NotShown;
-            };
-            let Some(ours) = Fingerprints::read(cx, id, next) else { return Finding::Loading };
-            let until = ours.until.min(shown.until);
-            self.asked_from = None;
-            let differs = |its: &&Fingerprint| {
-                // What we have compacted is committed, so a follower that counts has confirmed it.
-                let is_unproven = !counts && its.base >= theirs.committed && ours.batches.is_some();
-                ours.first_in(its.base..its.end).map_or(is_unproven, |it| it != **its)
-            };
-            let mut compared = shown.batches.iter().flatten().filter(|it| next < it.end && it.base < until);
-            match compared.find(differs) {
-                // Each was committed without the other, and they may have parted anywhere before.
-                Some(first) if first.base < committed && start < self.from => {
-                    (self.from, self.alike_until) = (0, 0)
-                }
-                Some(first) => return Finding::DifferFrom(first.base),
-                None => self.alike_until = until,
-            }
-        }
-    }
-}
 
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {

@@ -6,38 +6,44 @@
 //! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
 
 mod deletion;
-mod feeding;
+pub mod feeding;
+mod followers;
 mod generations;
 mod in_sync;
 mod matching;
+mod prefix;
 mod progress;
+mod proposer;
 mod readers;
 mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
 mod uncommitted_tail;
+mod usage;
 mod write_stall;
+mod writes;
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
-use shoal_metadata::{
-    BrokerState, InSyncProposal, Partition, Reach, ReassignmentRole, ReplicaState, TopicConfig,
-};
+use shoal_metadata::{Partition, Reach, TopicConfig};
 use shoal_storage::{Cutoffs, History, SequenceCheck};
-use smallvec::SmallVec;
 
-pub use self::feeding::{BATCH_OVERHEAD, Fed};
+use self::deletion::Deletion;
+use self::followers::Followers;
 use self::progress::{Durability, Feed, Progress};
-use self::retries::Doubted;
+use self::proposer::Proposer;
 use self::settled_start::SettledStart;
-use self::tombstones::OwnPromise;
-use self::write_stall::WriteStall;
-use crate::context::{AfterSync, Asked, Context};
+use self::tombstones::Tombstones;
+use self::usage::UsageCounter;
+use self::writes::Writes;
+use crate::context::{AfterSync, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
-use crate::usage::UsageCounter;
+
+/// The time that an earlier leader has to send what it has gathered for reads that arrived while it led.
+const OUTLIVED_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Leader {
     id: PartitionId,
@@ -47,44 +53,16 @@ pub struct Leader {
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
     elected_at: Moment,
-    /// Of the metadata that `followers` reflect.
-    version: u32,
-    /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
-    /// high watermark, whatever the topic asks for.
-    safe_isr: usize,
-    /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
-    min_isr: usize,
     own: Durability,
-    followers: SmallVec<[Progress; 2]>,
-    /// Every copy that counts has synced a high watermark of at least this.
-    pub acknowledged: Offset,
-    /// In the order of their ends, all above `acknowledged`.
-    waiting: VecDeque<Waiting>,
-    doubted: Vec<Doubted>,
-    /// No later epoch had begun by this round, since a write that was taken then has been committed.
-    pub confirmed_round: u64,
-    /// Stands until the metadata shows a later version, since until then it may still take effect.
-    proposal: Option<Box<InSyncProposal>>,
-    asked: Asked,
-    /// How much of the log is to go. Our own log follows once the followers have been dealt with.
-    expired: Cutoffs,
+    followers: Followers,
+    writes: Writes,
+    proposer: Proposer,
+    deletion: Deletion,
     settled_start: SettledStart,
-    own_promise: OwnPromise,
-    /// Writes have waited too long, and new ones are refused until that changes.
-    stuck: bool,
-    write_stall: WriteStall,
+    tombstones: Tombstones,
     /// It is listed for the next review.
     watched: bool,
     pub usage: UsageCounter,
-}
-
-struct Waiting {
-    end: Offset,
-    waiter: Waiter,
-    written: Written,
-    since: Moment,
-    /// The broker's last round when it was taken.
-    round: u64,
 }
 
 impl Leader {
@@ -114,68 +92,34 @@ impl Leader {
             epoch_start,
             committed_within,
             elected_at: cx.now.at,
-            version: 0,
-            safe_isr: usize::MAX,
-            min_isr: usize::MAX,
             own: Durability::default(),
-            followers: SmallVec::new(),
-            acknowledged: 0,
-            waiting: VecDeque::new(),
-            doubted: Vec::new(),
-            confirmed_round: 0,
-            proposal: None,
-            asked: Asked::default(),
-            expired: Cutoffs::default(),
+            followers: Followers::new(),
+            writes: Writes::default(),
+            proposer: Proposer::default(),
+            deletion: Deletion::default(),
             settled_start: SettledStart::default(),
-            own_promise: OwnPromise::default(),
-            stuck: false,
-            write_stall: WriteStall::default(),
+            tombstones: Tombstones::default(),
             watched: false,
             usage: UsageCounter::default(),
         }
     }
 
     pub fn handle_metadata(&mut self, cx: &mut Context, partition: &Partition, config: &TopicConfig) {
-        let settled = self.version != partition.version;
-        if settled {
-            (self.version, self.proposal) = (partition.version, None);
-        }
-        if partition.lowest_min_isr() == 1 && self.safe_isr > 1 && cx.log(self.id).end() > 0 && !cx.disk_full
+        let settled = self.proposer.settle(partition.version);
+        if partition.lowest_min_isr() == 1
+            && self.followers.safe_isr > 1
+            && cx.log(self.id).end() > 0
+            && !cx.disk_full
         {
             // What we have so far was written while other disks held it too.
             cx.store.demand_commit_record();
             cx.store.touch(self.id);
         }
-        self.safe_isr = partition.lowest_min_isr();
-        self.min_isr = config.min_in_sync_of(partition);
-
-        let log = cx.log(self.id);
-        let mut before = std::mem::take(&mut self.followers);
-        for replica in partition.replicas.iter().filter(|replica| replica.broker != cx.me.id) {
-            let broker = cx.image.broker(replica.broker);
-            let incarnation = broker.map(|broker| broker.incarnation()).unwrap_or_default();
-            let known =
-                before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
-            let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
-            let known = known.filter(|follower| follower.incarnation == incarnation);
-            let is_full = cx.image.broker_state(replica.broker) == Some(BrokerState::Full);
-            let mut follower = Progress {
-                replica_state: replica.replica_state,
-                live: cx.image.is_live(replica.broker),
-                arriving: replica.reassignment_role == ReassignmentRole::Arriving,
-                joining,
-                ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
-            };
-            let awaited = log.committed() < log.end() || replica.replica_state == ReplicaState::Suspect;
-            if awaited && follower.durability.records.synced < Some(log.end()) {
-                follower.durability.records.owe(log.end(), cx.now.at);
-            }
-            self.followers.push(follower);
-        }
-        self.stuck = false;
+        self.followers.update(cx, self.id, partition, config, settled);
+        self.writes.stuck = false;
         self.review_matching(cx);
-        if self.isr_size() < self.min_isr {
-            self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
+        if self.followers.isr_size() < self.followers.min_isr {
+            self.writes.fail(cx, Refusal::TooFewReplicasAfterAppend);
         }
         self.advance(cx);
         self.tell_high_watermark(cx);
@@ -215,18 +159,14 @@ impl Leader {
         if self.lacks_replicas() {
             return Err(Refusal::TooFewReplicas);
         }
-        if self.stuck {
+        if self.writes.stuck {
             return Err(Refusal::Overdue);
         }
         self.watch(cx);
         match check {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
-                let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                let written = Written { base_offset, max_timestamp, is_new: false };
-                let (since, round) = (cx.now.at, cx.rounds);
-                self.waiting.insert(place, Waiting { end, waiter, written, since, round });
-                self.acknowledge(cx);
+                self.writes.add_retry(cx, end, waiter, Written { base_offset, max_timestamp, is_new: false });
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
             SequenceCheck::OutOfOrder => {
@@ -246,7 +186,7 @@ impl Leader {
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
-        for follower in &mut self.followers {
+        for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
@@ -263,14 +203,14 @@ impl Leader {
                 }
             }
         }
-        if self.safe_isr == 1 {
+        if self.followers.safe_isr == 1 {
             cx.store.demand_commit_record();
         }
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
+        self.writes.add(cx, end, waiter, written);
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
@@ -295,28 +235,17 @@ impl Leader {
 
     /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
     fn advance(&mut self, cx: &mut Context) {
-        if self.isr_size() < self.safe_isr {
+        if self.followers.isr_size() < self.followers.safe_isr {
             return;
         }
-        let held = self.held_by_all(|copy| copy.records.synced);
+        let held = self.followers.held_by_all(&self.own, |copy| copy.records.synced);
         if held > cx.log(self.id).committed() {
-            mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
+            mark!("replication: the high watermark rises below the topic's minimum", if self.followers.isr_size() < self.followers.min_isr);
             self.commit(cx, held);
-            let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
-            if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
-                self.confirmed_round = self.confirmed_round.max(round);
-            }
+            self.writes.note_commit(held);
         }
-        let known = self.held_by_all(|copy| copy.high_watermark.synced);
-        if known > self.acknowledged {
-            (self.acknowledged, self.stuck) = (known, false);
-            self.acknowledge(cx);
-        }
-    }
-
-    fn held_by_all(&self, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
-        let counted = self.followers.iter().filter(|follower| follower.counts());
-        counted.map(|follower| synced(&follower.durability)).fold(synced(&self.own), Option::min).unwrap_or(0)
+        let known = self.followers.held_by_all(&self.own, |copy| copy.high_watermark.synced);
+        self.writes.acknowledge_until(cx, known);
     }
 
     /// Raises the high watermark, and has every copy sync it.
@@ -333,34 +262,13 @@ impl Leader {
     }
 
     fn lacks_replicas(&self) -> bool {
-        let able = 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync() && !f.is_full).count();
-        able < self.min_isr || self.stuck && self.isr_size() < self.safe_isr
-    }
-
-    fn isr_size(&self) -> usize {
-        1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count()
-    }
-
-    /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
-    fn acknowledge(&mut self, cx: &mut Context) {
-        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
-            if done.written.is_new {
-                self.write_stall.end();
-                cx.pace.note_wait(cx.now.at - done.since);
-            }
-            cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
-        }
+        !self.followers.can_take_writes()
+            || self.writes.stuck && self.followers.isr_size() < self.followers.safe_isr
     }
 
     pub fn fail_waiting(&mut self, cx: &mut Context, refusal: Refusal) {
-        self.fail_writes(cx, refusal);
+        self.writes.fail(cx, refusal);
         cx.fail_confirmations(self.id);
-    }
-
-    fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {
-        let waiters =
-            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
-        cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
     pub fn step_down(mut self, cx: &mut Context) {
@@ -378,6 +286,45 @@ impl Leader {
     }
 
     fn follower(&mut self, broker: BrokerId) -> Option<&mut Progress> {
-        self.followers.iter_mut().find(|follower| follower.broker == broker)
+        self.followers.get_mut(broker)
+    }
+
+    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+        self.deletion.add(expired);
+        self.watch(cx);
+    }
+
+    pub fn handle_compacted(&mut self, cx: &mut Context) {
+        self.watch(cx);
+    }
+
+    pub fn handle_own_promise(&mut self, cx: &mut Context, before: Offset) {
+        self.tombstones.own_synced = before;
+        self.watch(cx);
+    }
+
+    pub fn handle_own_start(&mut self, cx: &mut Context, start: Offset) {
+        self.settled_start.own_synced = start;
+        cx.notices.push_back(Notice::Readable(self.id));
+    }
+
+    /// Until then an earlier leader may still serve what we have deleted.
+    pub fn predecessors_serve_until(&self, cx: &Context) -> Moment {
+        let is_first = self.epoch == cx.image.first_epochs.of(self.id.topic);
+        if is_first { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    }
+
+    pub fn is_start_settled(&self, cx: &Context) -> bool {
+        self.settled_start.is_settled(cx, self.id, &self.followers)
+    }
+
+    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
+    pub fn acknowledged(&self) -> Offset {
+        self.writes.acknowledged
+    }
+
+    /// No later epoch had begun by this round.
+    pub fn confirmed_round(&self) -> u64 {
+        self.writes.confirmed_round
     }
 }

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::ReplicaState;
-use shoal_storage::Generation;
+use shoal_storage::{Cutoffs, Generation};
 
-use super::deletion::Deletions;
-use super::feeding::LastTransfer;
-use super::matching::Matching;
-use crate::message::Session;
+use super::prefix::Matching;
+use crate::message::{Compaction, Session};
 use crate::timeouts::Stopwatch;
 
 /// How far a copy has got with each thing that a write waits for.
@@ -166,4 +164,52 @@ impl Progress {
     pub fn counts(&self) -> bool {
         self.is_in_sync() || self.joining
     }
+
+    /// Nobody is vouched for without this, since it could then be elected and serve what has been deleted.
+    pub(super) fn has_deleted(&self, start: Offset) -> bool {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.start) >= start
+    }
+
+    /// What it has said in its present session.
+    pub(super) fn promised(&self) -> Offset {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.promised)
+    }
+}
+
+/// What a leader and one follower have said about deletion in their present session.
+pub struct Deletions {
+    pub session: Session,
+    pub told: Cutoffs,
+    /// The follower holds nothing before this, or will not by the time that it first reports a sync.
+    pub start: Offset,
+    /// How far our log was purged when the session began, which is all that the follower has allowed for.
+    pub purged: Offset,
+    /// What it was last told about [tombstones](super::tombstones), and what it has answered.
+    pub compaction: Option<Compaction>,
+    pub promised: Offset,
+}
+
+impl Deletions {
+    pub fn new(session: Session) -> Self {
+        Self { session, told: Cutoffs::default(), start: 0, purged: 0, compaction: None, promised: 0 }
+    }
+
+    pub fn note_promise(&mut self, session: Session, before: Offset) {
+        if session == self.session {
+            self.promised = before;
+        }
+    }
+
+    pub fn confirm(&mut self, session: Session, start: Offset) {
+        if session == self.session {
+            self.start = self.start.max(start.min(self.told.start));
+        }
+    }
+}
+
+/// The last transfer to a follower, which says nothing of any other session.
+#[derive(Clone, Copy)]
+pub struct LastTransfer {
+    pub session: Session,
+    pub ended_at: Option<Moment>,
 }

@@ -23,7 +23,7 @@ impl Leader {
     }
 
     pub(super) fn tell_followers_with_readers(&self, cx: &mut Context, high_watermark: Offset) {
-        for follower in &self.followers {
+        for follower in self.followers.iter() {
             if let Some(session) = follower.readers_in.filter(|&it| follower.was_sent(it, high_watermark)) {
                 cx.links.send(
                     follower.broker,

@@ -7,24 +7,17 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, NewBatch, Sequence};
+use shoal_base::{Batch, NewBatch, Sequence};
 use shoal_records::{has_same_bytes, has_same_records};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
+use super::writes::Doubted;
 use crate::context::Context;
 use crate::notice::{Notice, Refusal, Waiter};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
-
-/// A batch that waits for its original to come from the disk.
-pub(super) struct Doubted {
-    batch: NewBatch,
-    if_unknowable: SequenceCheck,
-    pub waiter: Waiter,
-    since: Moment,
-}
 
 enum Verdict {
     Retry(Original),
@@ -53,7 +46,7 @@ impl Leader {
             Verdict::OtherRecords => SequenceCheck::Next,
             Verdict::Unknowable => if_unknowable,
             Verdict::Loading => {
-                self.doubted.push(Doubted { batch, if_unknowable, waiter, since: cx.now.at });
+                self.writes.doubted.push(Doubted { batch, if_unknowable, waiter, since: cx.now.at });
                 self.watch(cx);
                 return Ok(());
             }
@@ -68,21 +61,15 @@ impl Leader {
 
     /// A read of this log has ended.
     pub fn reexamine(&mut self, cx: &mut Context) {
-        for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.doubted) {
-            let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.doubted.len());
+        for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.writes.doubted) {
+            let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.writes.doubted.len());
             let taken =
                 cx.may_take(&batch).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
             if let Err(refusal) = taken {
                 cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
             }
-            self.doubted[before..].iter_mut().for_each(|again| again.since = since);
+            self.writes.doubted[before..].iter_mut().for_each(|again| again.since = since);
         }
-    }
-
-    /// Refuses the batches that have waited longer for their originals.
-    pub(super) fn give_up_doubted(&mut self, cx: &mut Context, timeouts: Duration) {
-        let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > timeouts);
-        cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
     }
 
     fn judge(&self, cx: &mut Context, batch: &NewBatch, sequence: Sequence) -> Result<Verdict, Refusal> {

@@ -5,8 +5,8 @@ use shoal_metadata::ReplicaState;
 use shoal_storage::Log;
 
 use super::Leader;
-use super::deletion::{Deletions, would_miss_tombstones};
-use super::progress::{Feed, Progress};
+use super::deletion::would_miss_tombstones;
+use super::progress::{Deletions, Feed, Progress};
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Position, Session};
 
@@ -105,7 +105,7 @@ impl Leader {
         self.learn_high_watermark(cx, theirs);
         self.compare_generations(cx, with, session, theirs.provenance);
         self.begin_streaming(cx, with, session, theirs);
-        let (cutoffs, purged) = self.compare_deletions(cx, with, theirs);
+        let (cutoffs, purged) = self.deletion.compare(cx, id, self.followers.get_mut(with), theirs);
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
@@ -190,7 +190,7 @@ impl Leader {
     pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
         for follower in self.followers.iter_mut().filter(|follower| follower.counts()) {
-            if !self.waiting.is_empty() && follower.durability.high_watermark.synced < Some(high_watermark) {
+            if self.writes.are_waiting() && follower.durability.high_watermark.synced < Some(high_watermark) {
                 follower.durability.high_watermark.owe(high_watermark, cx.now.at);
             }
             if let Feed::Streaming { session, sent, told } | Feed::Ended { session, sent, told } =

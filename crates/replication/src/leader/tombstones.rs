@@ -8,59 +8,49 @@
 //! - **Any other must promise at once,** before it is vouched for, since tombstones may have aged without it. If it is
 //!   elected before it has compacted, its readers wait for that.
 
-use shoal_base::{BrokerId, Offset, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, mark};
 use shoal_metadata::ReplicaState;
 
-use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::context::{AfterSync, Context};
 use crate::message::{Compaction, FromLeader, Message};
 
-/// How far our own log has promised.
 #[derive(Default)]
-pub(super) struct OwnPromise {
-    written: Offset,
-    synced: Offset,
+pub struct Tombstones {
+    /// How far our own log has promised.
+    own_written: Offset,
+    pub own_synced: Offset,
 }
 
-impl Progress {
-    /// What it has said in its present session.
-    pub(super) fn promised(&self) -> Offset {
-        self.deletions.as_ref().map_or(0, |deletions| deletions.promised)
-    }
-}
-
-impl Leader {
-    pub fn handle_compacted(&mut self, cx: &mut Context) {
-        self.watch(cx);
-    }
-
-    pub fn handle_own_promise(&mut self, cx: &mut Context, before: Offset) {
-        self.own_promise.synced = before;
-        self.watch(cx);
-    }
-
+impl Tombstones {
     /// Returns whether to look again, though nobody says anything.
-    pub(super) fn review_tombstones(&mut self, cx: &mut Context) -> bool {
-        let (id, before) = (self.id, cx.log(self.id).promised());
+    /// It `is_too_early` while an earlier leader may still serve.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        epoch: LeaderEpoch,
+        followers: &mut [Progress],
+        is_too_early: bool,
+    ) -> bool {
+        let before = cx.log(id).promised();
         if before == 0 {
             return false;
         }
-        if std::mem::replace(&mut self.own_promise.written, before) != before {
-            cx.after_sync(AfterSync::LeaderPromised(id, self.epoch, before));
+        if std::mem::replace(&mut self.own_written, before) != before {
+            cx.after_sync(AfterSync::LeaderPromised(id, epoch, before));
         }
-        let is_too_early = cx.now.at < self.predecessors_serve_until(cx);
         if !is_too_early {
-            let counted = self.followers.iter().filter(|follower| follower.counts());
+            let counted = followers.iter().filter(|follower| follower.counts());
             cx.store.age_tombstones(
                 cx.now,
                 id,
-                counted.map(Progress::promised).fold(self.own_promise.synced, Offset::min),
+                counted.map(Progress::promised).fold(self.own_synced, Offset::min),
             );
         }
         let aging_before = cx.log(id).aging_before();
         let mut is_any_untold = false;
-        for follower in &mut self.followers {
+        for follower in followers {
             let is_binding = follower.replica_state != ReplicaState::Trusted;
             is_any_untold |= !tell(cx, follower, Compaction { before, is_binding, aging_before });
         }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use shoal_base::Offset;
 use shoal_storage::Lsn;
 
-use super::BadFrame;
+use super::frames::BadFrame;
 use crate::message::Session;
 
 /// A log up to this end, with the stamp of the session's epoch.

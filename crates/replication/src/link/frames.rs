@@ -2,10 +2,10 @@
 //! followed by its batch. A turn that says very much makes several.
 
 use bytes::{Buf, Bytes};
-use shoal_base::{Batch, BatchError, BatchHeader, Frame, Threshold, mark, threshold};
+use shoal_base::{Batch, BatchError, BatchHeader, Frame, Offset, Threshold, mark, threshold};
 use shoal_storage::Store;
 
-use crate::message::Message;
+use crate::message::{Message, Session};
 
 /// Smaller batches are cheaper to copy than to share.
 const SHARED_FROM: Threshold<usize> = threshold!("replication: bytes of a shared batch", 16 << 10, 256);
@@ -69,6 +69,13 @@ pub enum BadFrame {
     Batch(#[from] BatchError),
     #[error("{0}")]
     Protocol(&'static str),
+}
+
+pub struct Append {
+    pub session: Session,
+    pub high_watermark: Offset,
+    pub is_point: bool,
+    pub batch: Batch,
 }
 
 pub struct FrameReader(pub Bytes);

@@ -4,6 +4,8 @@ mod answer_times;
 pub mod backlog;
 pub mod confirmations;
 mod frames;
+pub mod harm;
+mod laggards;
 mod peer;
 
 use std::collections::BTreeMap;
@@ -16,16 +18,12 @@ use shoal_metadata::Image;
 pub(crate) use answer_times::AnswerTimes;
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
-pub(crate) use frames::{BadFrame, FrameReader};
+pub(crate) use frames::{Append, BadFrame, FrameReader};
 pub(crate) use peer::Peer;
 
-use crate::Output;
 use crate::message::Message;
+use crate::notice::{LinkId, Output};
 use crate::timeouts::Stopwatch;
-
-/// The driver's name for a connection. It is never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
 
 enum FarEnd {
     /// Has not said hello yet.

@@ -12,10 +12,10 @@ use shoal_storage::Lsn;
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::confirmations::{Awaited, Owed, Point};
-use super::{FrameWriter, LinkId};
-use crate::Output;
+use super::frames::FrameWriter;
+use super::harm::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
-use crate::peer_health::Harm;
+use crate::notice::{LinkId, Output};
 use crate::timeouts::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.

@@ -5,14 +5,16 @@
 
 use std::task::Poll;
 
-use shoal_base::{Batches, Offset, PartitionId};
+use shoal_base::{Batches, BrokerId, Now, Offset, PartitionId};
 use shoal_storage::{Log, Lookup, Pick, Query, Reader, Span};
 
-use crate::Replicas;
+use super::Replicas;
+use crate::message::{FromFollower, Message};
 #[cfg(doc)]
 use crate::notice::Notice;
 use crate::notice::Refusal;
 use crate::role::Role;
+use crate::timeouts::GIVE_UP;
 
 /// What bounds the reads of one replica, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,5 +106,49 @@ impl Replicas {
         };
         let end = Offsets::of(log).end_for(isolation);
         Ok(Query { reader, id, offsets: from..end, pick })
+    }
+
+    /// The log, if we follow and may serve from this offset. A [`Notice::Readable`] comes whenever that may have changed.
+    pub fn read_as_follower(&mut self, now: Now, id: PartitionId, from: Offset) -> Option<&Log> {
+        self.set_time(now);
+        let (Role::Follower(follower), cx) = (self.roles.get_mut(&id)?, &mut self.cx) else { return None };
+        let log = cx.log(id);
+        let has_it = (log.start()..=log.end()).contains(&from) && !log.must_compact_first(from);
+        if self.contact.is_cut_off
+            || !has_it
+            || follower.is_yet_to_compact(log, from)
+            || !follower.is_fit_to_serve(cx)
+        {
+            return None;
+        }
+        if follower.readers_know.replace(cx.log(id).committed()).is_none() {
+            cx.links.send(follower.leader, &Message::ToLeader(follower.session, FromFollower::HasReaders));
+            cx.links.peer(follower.leader)?.link.as_mut()?.has_readers = true;
+        }
+        Some(cx.log(id))
+    }
+
+    /// The followers to which we, as the leader, would send consumers.
+    pub fn followers_for_readers(&mut self, id: PartitionId) -> Vec<BrokerId> {
+        match self.roles.get(&id) {
+            Some(Role::Leader(leader)) => leader.followers_for_readers(&mut self.cx),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A follower that is cut off hears of no record, and not that it has been dropped. Its readers must not wait there.
+    pub(super) fn ping_leaders_of_readers(&mut self) {
+        let (cx, mut is_any_silent) = (&mut self.cx, false);
+        for peer in cx.links.peers() {
+            if peer.link.as_ref().is_some_and(|link| link.has_readers) {
+                peer.ping(cx.now.at);
+            }
+            is_any_silent |= peer.silence(&cx.clock) >= GIVE_UP;
+        }
+        for role in self.roles.values().take_while(|_| is_any_silent) {
+            if let Role::Follower(follower) = role {
+                follower.wake_readers(cx);
+            }
+        }
     }
 }

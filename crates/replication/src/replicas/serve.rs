@@ -4,7 +4,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, Partition
 use shoal_metadata::{Broker, Image};
 use shoal_storage::Log;
 
-use crate::Replicas;
+use super::Replicas;
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::notice::{Notice, Refusal, Waiter};
@@ -83,7 +83,7 @@ impl Replicas {
 
     pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {
         match self.roles.get(&id) {
-            Some(Role::Leader(leader)) if !self.cut_off => {
+            Some(Role::Leader(leader)) if !self.contact.is_cut_off => {
                 let log = self.cx.log(id);
                 let (epoch, epoch_start) = (leader.epoch, leader.epoch_start);
                 Ok(Leading { epoch, epoch_start, high_watermark: log.committed(), log })
@@ -136,13 +136,13 @@ impl Replicas {
 
     /// Whether this broker hears neither a controller nor any peer, so that its metadata would mislead.
     pub fn is_cut_off(&self) -> bool {
-        self.cut_off
+        self.contact.is_cut_off
     }
 
     /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,
     /// other brokers know the new leaders already.
     pub fn may_be_replaced(&self) -> bool {
-        self.peers_just_fell_silent
+        self.contact.peers_just_fell_silent
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
@@ -152,21 +152,9 @@ impl Replicas {
     fn leader(&mut self, now: Now, id: PartitionId) -> Result<(&mut Leader, &mut Context), Refusal> {
         self.set_time(now);
         match self.roles.get_mut(&id) {
-            Some(Role::Leader(leader)) if !self.cut_off => Ok((leader, &mut self.cx)),
+            Some(Role::Leader(leader)) if !self.contact.is_cut_off => Ok((leader, &mut self.cx)),
             _ => Err(why_not_leading(&self.cx.image, id)),
         }
-    }
-}
-
-impl Context {
-    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
-        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
-            return Err(Refusal::DiskTrouble);
-        }
-        if self.controller.is_none() && self.image.settings().writes_need_controller {
-            return Err(Refusal::TooFewReplicas);
-        }
-        Ok(())
     }
 }
 

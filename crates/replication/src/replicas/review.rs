@@ -1,62 +1,14 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{LeaderEpoch, Now, PartitionId};
-use shoal_metadata::{Floor, InSyncProposal, LogReport, ReplicaState, Request, Skip};
-use shoal_storage::Log;
+use shoal_base::{Now, PartitionId};
+use shoal_metadata::{LogReport, ReplicaState};
 
-use crate::Replicas;
+use super::Replicas;
+use crate::asks::{Asks, report_of};
 use crate::notice::Output;
 use crate::role::Role;
 use crate::timeouts::ASK_AGAIN;
-
-#[derive(Default)]
-pub struct Asks {
-    pub proposals: Vec<InSyncProposal>,
-    pub resignations: Vec<(PartitionId, LeaderEpoch)>,
-    pub renewals: Vec<(PartitionId, LeaderEpoch)>,
-    pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
-    reports: Vec<LogReport>,
-    pub damage: Vec<PartitionId>,
-    pub repaired: Vec<PartitionId>,
-    pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
-    verified: Vec<(PartitionId, u32)>,
-}
-
-impl Asks {
-    fn into_requests(self) -> impl Iterator<Item = Request> {
-        fn any<T>(items: Vec<T>, request: fn(Vec<T>) -> Request) -> Option<Request> {
-            (!items.is_empty()).then(|| request(items))
-        }
-        let requests = [
-            any(self.proposals, Request::ChangeInSync),
-            any(self.resignations, Request::Resign),
-            any(self.renewals, Request::RenewEpochs),
-            any(self.floors, Request::RaiseFloors),
-            any(self.reports, Request::ReportLogs),
-            any(self.damage, Request::ReportDamage),
-            any(self.repaired, Request::ReportRepaired),
-            any(self.skips, Request::GiveUp),
-            any(self.verified, Request::ReportVerified),
-        ];
-        requests.into_iter().flatten()
-    }
-}
-
-pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
-    let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
-    LogReport {
-        partition,
-        epoch,
-        stamp,
-        start,
-        promised: log.promised(),
-        committed,
-        end,
-        committed_within: None,
-        was_trusted: false,
-    }
-}
 
 impl Replicas {
     /// Whether some partition that we lead has long acknowledged no write, because all are overdue.
@@ -65,26 +17,25 @@ impl Replicas {
         watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_write_stall(now.at)))
     }
 
-    pub(crate) fn needs_review(&self) -> bool {
+    pub(super) fn needs_review(&self) -> bool {
         let cx = &self.cx;
         !cx.watched.is_empty()
             || !cx.parked.is_empty()
-            || !self.damaged.is_empty()
+            || self.repairs.needs_review()
             || cx.store.logs_being_replaced().next().is_some()
-            || !self.verifications.is_empty()
+            || self.verifications.needs_review()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_read_index()
             || self.deletion_reporter.needs_review()
             || self.catch_up.needs_review()
-            || self.cut_off
-            || self.peers_just_fell_silent
+            || self.contact.needs_review()
             || cx.links.need_review()
     }
 
-    pub(crate) fn review(&mut self, outputs: &mut Vec<Output>) {
+    pub(super) fn review(&mut self, outputs: &mut Vec<Output>) {
         self.cx.links.review(&self.cx.clock);
-        self.review_isolation();
-        self.review_transfers();
+        self.contact.review(&mut self.cx, &mut self.roles);
+        self.catch_up.review(&mut self.cx, &mut self.roles);
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);
@@ -97,10 +48,10 @@ impl Replicas {
         watched.dedup();
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
-        self.review_damage(&mut asks);
-        self.review_replacements();
-        self.review_verifications(&mut asks.verified);
-        self.report_deletions(outputs);
+        self.repairs.review(&mut self.cx, &mut self.roles, &mut asks);
+        self.replacements.review(&mut self.cx, &self.roles);
+        self.verifications.review(&mut self.cx, &mut self.roles, &mut asks.verified);
+        self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
         self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
         outputs.extend(asks.into_requests().map(Output::Ask));
@@ -117,8 +68,8 @@ impl Replicas {
                 {
                     let mut report = report_of(id, *epoch, cx.log(id));
                     report.committed_within = *committed_within;
-                    report.was_trusted = self.damaged.get(&id).is_some_and(|damage| damage.was_trusted);
-                    if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
+                    report.was_trusted = self.repairs.damage_of(id).is_some_and(|damage| damage.was_trusted);
+                    if self.repairs.damage_of(id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
                     asks.reports.push(report);

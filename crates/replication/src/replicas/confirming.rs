@@ -2,13 +2,13 @@
 
 use shoal_base::BrokerId;
 
-use crate::Replicas;
+use super::Replicas;
 use crate::link::BadFrame;
 use crate::role::Role;
 
 impl Replicas {
     /// Tells each leader what has been synced since.
-    pub(crate) fn confirm_to_leaders(&mut self) {
+    pub(super) fn confirm_to_leaders(&mut self) {
         let synced = self.cx.store.synced();
         for peer in self.cx.links.peers() {
             let leader = peer.who.id;
@@ -19,7 +19,7 @@ impl Replicas {
         }
     }
 
-    pub(crate) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
+    pub(super) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
         let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut()) else { return Ok(()) };
         self.points.extend(link.awaited.take(count)?);
         for point in self.points.drain(..) {

@@ -3,24 +3,18 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Sender};
 use smallvec::SmallVec;
 
-use crate::Replicas;
+use super::Replicas;
 use crate::context::AfterSync;
-use crate::link::{BadFrame, FrameReader, LinkId};
-use crate::message::{FromFollower, Message, Session};
+use crate::link::{Append, BadFrame, FrameReader};
+use crate::message::{FromFollower, Inquiry, Message, Session};
+use crate::notice::LinkId;
 use crate::role::Role;
 
 /// How many batches of a frame are looked at together, before they are appended.
 const LOOK_AHEAD: usize = 32;
-
-pub struct Append {
-    session: Session,
-    high_watermark: Offset,
-    is_point: bool,
-    batch: Batch,
-}
 
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
@@ -30,7 +24,7 @@ impl Replicas {
 
     pub fn handle_link_down(&mut self, now: Now, link: LinkId) {
         self.set_time(now);
-        self.handle_bulk_down(link);
+        self.catch_up.handle_down(&mut self.cx, link);
         self.cx.links.closed(link, &self.cx.clock);
         self.cx.links.review(&self.cx.clock);
     }
@@ -71,6 +65,31 @@ impl Replicas {
         if let Some(peer) = self.cx.links.peer(from) {
             peer.heard(now.at);
             peer.link.iter_mut().for_each(|link| link.owed.note_written(self.cx.store.written()));
+        }
+    }
+
+    /// Answers [`crate::Output::DialBulk`].
+    pub fn handle_bulk_dialed(&mut self, now: Now, address: SocketAddr, connection: Option<LinkId>) {
+        self.set_time(now);
+        self.catch_up.handle_dialed(&mut self.cx, address, connection);
+    }
+
+    /// From a connection that another broker has dialled for its transfers.
+    pub fn handle_bulk_frame(&mut self, now: Now, frame: Bytes) {
+        self.set_time(now);
+        self.catch_up.receivers.handle_frame(&mut self.cx, &self.roles, frame);
+    }
+
+    pub fn handle_inquiry(&mut self, now: Now, from: Sender, inquiry: Inquiry) {
+        self.set_time(now);
+        let cx = &mut self.cx;
+        match inquiry {
+            Inquiry::Ask(questions) => questions
+                .into_iter()
+                .for_each(|(id, it)| self.inquiries.answer(cx, &self.roles, from, id, it)),
+            Inquiry::Answer(answers) => {
+                answers.into_iter().for_each(|(id, it)| self.strays.remove_on(cx, id, it))
+            }
         }
     }
 
@@ -170,8 +189,17 @@ impl Replicas {
                 Message::Examine(accused) => {
                     cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
                 }
-                Message::Repairing(session, said) => self.handle_repairing(from, session, said),
-                Message::Transfer(session, number, said) => self.handle_transfer(from, session, number, said),
+                Message::Repairing(session, said) => self.repairs.handle_repairing(
+                    cx,
+                    &mut self.roles,
+                    &mut self.replacements,
+                    from,
+                    session,
+                    said,
+                ),
+                Message::Transfer(session, number, said) => {
+                    self.catch_up.handle_transfer(cx, &mut self.roles, from, session, number, said)
+                }
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }
@@ -215,13 +243,13 @@ impl Replicas {
     }
 
     /// Any of its logs may then lack records.
-    pub(crate) fn stop_leading_if_reverted(&mut self) {
+    pub(super) fn stop_leading_if_reverted(&mut self) {
         if self.cx.is_reverted {
             self.stop_leading();
         }
     }
 
-    pub(crate) fn refuse_if_ended(
+    pub(super) fn refuse_if_ended(
         &mut self,
         from: BrokerId,
         partition: PartitionId,
@@ -262,7 +290,7 @@ impl Replicas {
         }
     }
 
-    pub(crate) fn retry_early_follows(&mut self) {
+    pub(super) fn retry_early_follows(&mut self) {
         let mut early = Vec::new();
         for peer in self.cx.links.peers() {
             let (from, Some(link)) = (peer.who.id, &mut peer.link) else { continue };

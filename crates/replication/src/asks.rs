@@ -1,0 +1,53 @@
+//! What the replicas need from the controller, gathered into a few requests.
+
+use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
+use shoal_storage::Log;
+
+#[derive(Default)]
+pub struct Asks {
+    pub proposals: Vec<InSyncProposal>,
+    pub resignations: Vec<(PartitionId, LeaderEpoch)>,
+    pub renewals: Vec<(PartitionId, LeaderEpoch)>,
+    pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
+    pub reports: Vec<LogReport>,
+    pub damage: Vec<PartitionId>,
+    pub repaired: Vec<PartitionId>,
+    pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
+    pub verified: Vec<(PartitionId, u32)>,
+}
+
+impl Asks {
+    pub fn into_requests(self) -> impl Iterator<Item = Request> {
+        fn any<T>(items: Vec<T>, request: fn(Vec<T>) -> Request) -> Option<Request> {
+            (!items.is_empty()).then(|| request(items))
+        }
+        let requests = [
+            any(self.proposals, Request::ChangeInSync),
+            any(self.resignations, Request::Resign),
+            any(self.renewals, Request::RenewEpochs),
+            any(self.floors, Request::RaiseFloors),
+            any(self.reports, Request::ReportLogs),
+            any(self.damage, Request::ReportDamage),
+            any(self.repaired, Request::ReportRepaired),
+            any(self.skips, Request::GiveUp),
+            any(self.verified, Request::ReportVerified),
+        ];
+        requests.into_iter().flatten()
+    }
+}
+
+pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
+    let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
+    LogReport {
+        partition,
+        epoch,
+        stamp,
+        start,
+        promised: log.promised(),
+        committed,
+        end,
+        committed_within: None,
+        was_trusted: false,
+    }
+}

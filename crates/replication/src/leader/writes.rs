@@ -1,0 +1,106 @@
+//! The writes that a leader has taken and has yet to answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{Moment, NewBatch, Offset};
+use shoal_storage::SequenceCheck;
+
+use super::write_stall::WriteStall;
+use crate::context::Context;
+use crate::notice::{Notice, Refusal, Waiter, Written};
+
+#[derive(Default)]
+pub struct Writes {
+    /// Every copy that counts has synced a high watermark of at least this.
+    pub acknowledged: Offset,
+    /// In the order of their ends, all above `acknowledged`.
+    waiting: VecDeque<Waiting>,
+    pub doubted: Vec<Doubted>,
+    /// No later epoch had begun by this round, since a write that was taken then has been committed.
+    pub confirmed_round: u64,
+    /// Writes have waited too long, and new ones are refused until that changes.
+    pub stuck: bool,
+    pub write_stall: WriteStall,
+}
+
+struct Waiting {
+    end: Offset,
+    waiter: Waiter,
+    written: Written,
+    since: Moment,
+    /// The broker's last round when it was taken.
+    round: u64,
+}
+
+/// A batch that waits for its original to come from the disk.
+pub struct Doubted {
+    pub batch: NewBatch,
+    pub if_unknowable: SequenceCheck,
+    pub waiter: Waiter,
+    pub since: Moment,
+}
+
+impl Writes {
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn need_review(&self) -> bool {
+        self.stuck || self.write_stall.is_on() || self.are_waiting() || !self.doubted.is_empty()
+    }
+
+    pub fn longest_wait(&self, now: Moment) -> Duration {
+        self.waiting.iter().map(|write| now - write.since).max().unwrap_or_default()
+    }
+
+    /// For a batch that has just been appended.
+    pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
+        self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.rounds });
+    }
+
+    /// A retry waits as long as its original.
+    pub fn add_retry(&mut self, cx: &mut Context, end: Offset, waiter: Waiter, written: Written) {
+        let place = self.waiting.partition_point(|earlier| earlier.end <= end);
+        let (since, round) = (cx.now.at, cx.rounds);
+        self.waiting.insert(place, Waiting { end, waiter, written, since, round });
+        self.acknowledge(cx);
+    }
+
+    pub fn note_commit(&mut self, held: Offset) {
+        let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
+        if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
+            self.confirmed_round = self.confirmed_round.max(round);
+        }
+    }
+
+    pub fn acknowledge_until(&mut self, cx: &mut Context, known: Offset) {
+        if known > self.acknowledged {
+            (self.acknowledged, self.stuck) = (known, false);
+            self.acknowledge(cx);
+        }
+    }
+
+    /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
+    fn acknowledge(&mut self, cx: &mut Context) {
+        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
+            if done.written.is_new {
+                self.write_stall.end();
+                cx.pace.note_wait(cx.now.at - done.since);
+            }
+            cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
+        }
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, refusal: Refusal) {
+        let waiters =
+            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
+        cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
+    }
+
+    /// Refuses the batches that have waited longer for their originals.
+    pub fn give_up_doubted(&mut self, cx: &mut Context, timeouts: Duration) {
+        let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > timeouts);
+        cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+    }
+}

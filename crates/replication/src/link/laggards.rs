@@ -1,0 +1,52 @@
+//! When a partition enters a link's [backlog](super::backlog), and when the link has room to serve that.
+
+use shoal_base::PartitionId;
+
+use super::backlog::Backlog;
+use super::peer::{Link, Peer, WINDOW};
+use crate::catch_up::pace::Hurry;
+
+impl Link {
+    /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
+    fn has_room_for_round(&self) -> bool {
+        self.sent - self.credited < WINDOW.get() / 2 || self.backlog.rounds.is_empty()
+    }
+}
+
+impl Peer {
+    pub fn fall_behind(&mut self, id: PartitionId) {
+        self.link.iter_mut().for_each(|link| link.backlog.queue(Hurry::Urgent).push_back(id));
+    }
+
+    /// A write that needs this follower has found the window full.
+    pub fn overflow(&mut self, id: PartitionId) {
+        self.link.iter_mut().for_each(|link| link.backlog.awaited.push_back(id));
+    }
+
+    pub fn handle_loaded(&mut self, id: PartitionId) {
+        let Some(Link { backlog: Backlog { queues: [.., urgent], awaited, loading, .. }, .. }) =
+            &mut self.link
+        else {
+            return;
+        };
+        for (_, is_awaited) in loading.extract_if(.., |(loading, _)| *loading == id) {
+            if is_awaited { &mut *awaited } else { &mut *urgent }.push_front(id);
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
+    }
+
+    pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize) -> bool {
+        self.link.as_ref().is_some_and(|link| {
+            link.backlog.queues[least_hurry as usize..].iter().any(|queue| !queue.is_empty())
+                && link.backlog.window.has_room(round_bytes)
+                && link.has_room_for_round()
+        })
+    }
+
+    pub fn is_ready_for_awaited(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round())
+    }
+}

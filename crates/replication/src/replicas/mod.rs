@@ -1,0 +1,202 @@
+//! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
+//!
+//! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here only pass
+//! each input to its part.
+
+mod barrier;
+mod confirming;
+mod disk;
+mod expiry;
+mod inbox;
+mod metadata;
+pub mod read;
+mod reports;
+mod review;
+pub mod serve;
+
+use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, earliest, mark};
+use shoal_storage::{Done, Health, Job, ProducerUsage, Store};
+
+use crate::catch_up::CatchUp;
+use crate::context::{Asked, Context, Copying};
+use crate::damage::Repairs;
+use crate::deleted_topics::DeletionReporter;
+use crate::inquiry::Inquiries;
+use crate::isolation::Contact;
+use crate::link::Append;
+use crate::link::confirmations::Point;
+use crate::message::Message;
+use crate::notice::{LinkId, Output};
+use crate::peer_health::Comparison;
+use crate::replacing::Replacements;
+use crate::role::{Role, Roles};
+use crate::strays::Strays;
+use crate::timeouts::REVIEW;
+use crate::usage::UsageReporter;
+use crate::verification::Verifications;
+
+pub struct Replicas {
+    roles: Roles,
+    cx: Context,
+    /// The brokers that hold copies of our partitions, in order.
+    partners: Vec<BrokerId>,
+
+    catch_up: CatchUp,
+    repairs: Repairs,
+    replacements: Replacements,
+    verifications: Verifications,
+    strays: Strays,
+    inquiries: Inquiries,
+    contact: Contact,
+    comparison: Comparison,
+    deletion_reporter: DeletionReporter,
+    usage_reporter: UsageReporter,
+
+    review_at: Option<Moment>,
+    unparked_at: Moment,
+    read_index_asked: Asked,
+    frames_reported: Asked,
+    must_exit: bool,
+    /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
+    credits: Vec<(LinkId, usize)>,
+    /// These three are empty between calls.
+    jobs: Vec<Job>,
+    points: Vec<Point>,
+    appends: Vec<Append>,
+}
+
+impl Replicas {
+    /// It neither leads nor follows until [`Self::handle_image`].
+    pub fn new(me: Sender, store: Store) -> Self {
+        Self {
+            roles: Roles::default(),
+            cx: Context::new(me, store),
+            partners: Vec::new(),
+            catch_up: CatchUp::default(),
+            repairs: Repairs::default(),
+            replacements: Replacements::default(),
+            verifications: Verifications::default(),
+            strays: Strays::default(),
+            inquiries: Inquiries::default(),
+            contact: Contact::default(),
+            comparison: Comparison::default(),
+            deletion_reporter: DeletionReporter::default(),
+            usage_reporter: UsageReporter::default(),
+            review_at: None,
+            unparked_at: Moment::START,
+            read_index_asked: Asked::default(),
+            frames_reported: Asked::default(),
+            must_exit: false,
+            credits: Vec::new(),
+            jobs: Vec::new(),
+            points: Vec::new(),
+            appends: Vec::new(),
+        }
+    }
+
+    /// `None` while this broker is in touch with no controller.
+    pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
+        if self.cx.controller != controller {
+            (self.cx.controller, self.cx.controller_since) = (controller, now.at);
+            self.cx.barrier.handle_new_controller(now.at);
+        }
+    }
+
+    /// To be called about twice a second, with what the brokers' clocks say together.
+    pub fn handle_date(&mut self, date: Date) {
+        self.cx.store.set_date(date);
+    }
+
+    /// The time that decides what is old, and which timestamps are believable.
+    pub fn timekeeper(&self) -> &Timekeeper {
+        self.cx.store.timekeeper()
+    }
+
+    pub fn handle_disk(&mut self, now: Now, done: Done) {
+        self.set_time(now);
+        self.cx.store.handle_done(now, done);
+    }
+
+    pub fn disk_health(&self, now: Now) -> Health {
+        self.cx.store.health(now)
+    }
+
+    pub fn producer_usage(&self) -> ProducerUsage {
+        self.cx.store.producer_usage()
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.cx.store
+    }
+
+    /// Turns what the disk has finished into acknowledgements and notices. Callers that answer clients
+    /// do this first, then read the notices, and `poll` last.
+    pub fn settle(&mut self, now: Now) {
+        self.set_time(now);
+        self.read_storage_notices();
+        self.release_synced();
+        self.confirm_to_leaders();
+        self.review_barrier();
+        let health = self.cx.store.health(now);
+        mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
+        if !health.congested {
+            for (link, bytes) in self.credits.drain(..) {
+                if let Some(leader) = self.cx.links.owner(link) {
+                    self.cx.links.send(leader, &Message::Credit(bytes));
+                }
+            }
+        }
+        (self.cx.disk_full, self.cx.overwhelmed) = (health.full, health.overwhelmed);
+        // Each new link has a new window, so withholding credit does not bound what a disk that hangs for hours is sent.
+        let copying = match health {
+            Health { overwhelmed: true, .. } if self.cx.is_demoted(self.cx.me.id) => Copying::Nothing,
+            Health { full: true, .. } => Copying::UpToEpochStart,
+            _ => Copying::All,
+        };
+        if std::mem::replace(&mut self.cx.copying, copying) != copying {
+            for role in self.roles.values_mut() {
+                if let Role::Follower(follower) = role {
+                    follower.open_session(&mut self.cx);
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.settle(now);
+        if self.review_at.take_if(|at| *at <= now.at).is_some() {
+            self.review(outputs);
+        }
+        self.catch_up.feed_laggards(&mut self.cx, &mut self.roles, outputs);
+        self.stop_leading_if_reverted();
+        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
+        self.cx.store.poll(now, &mut self.jobs);
+        self.read_storage_notices();
+        outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
+        self.inquiries.flush(outputs);
+        self.send_questions(outputs);
+        outputs.extend(self.take_owed_compactions().map(Output::Ask));
+        outputs.extend(self.jobs.drain(..).map(Output::Disk));
+        self.cx.links.flush(outputs);
+        if self.review_at.is_none() && self.needs_review() {
+            self.review_at = Some(now.at + REVIEW);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        earliest([
+            unread_notices,
+            self.review_at,
+            self.cx.barrier.deadline(),
+            self.catch_up.due,
+            self.comparison.deadline(),
+            self.cx.store.deadline(),
+        ])
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.cx.now = now;
+        self.cx.clock.advance(now.at, self.review_at);
+    }
+}

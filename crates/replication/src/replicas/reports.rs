@@ -1,0 +1,83 @@
+//! What the data plane looks at about twice a second, and passes on to the controller.
+
+use shoal_base::{BrokerId, Now};
+use shoal_metadata::{DiskUsage, Request, SetAside, UsageReport};
+use shoal_storage::Certainty;
+use std::time::Duration;
+
+use super::Replicas;
+use crate::role::Role;
+
+/// The controller records these only a few times a minute, but also whenever a decision could turn on them.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+impl Replicas {
+    /// What to tell the controller, if the disk has records that the metadata does not know of. An older disk is
+    /// then not taken for it.
+    pub fn unreported_frames(&mut self) -> Option<Request> {
+        let recorded = self.own_registration()?.registration.disk?.mark.frames;
+        let frames = self.cx.store.frames_with_records();
+        let is_due = frames > recorded && self.frames_reported.again_after(&self.cx, REPORT_EVERY);
+        is_due.then_some(Request::ReportFrames(frames))
+    }
+
+    /// To be called twice a second, since the controller soon forgets.
+    pub fn report_owed_compactions(&mut self) {
+        self.roles.keys().for_each(|&id| self.cx.report_if_compaction_is_owed(id));
+    }
+
+    pub(super) fn take_owed_compactions(&mut self) -> Option<Request> {
+        let owed = std::mem::take(&mut self.cx.owed_compactions);
+        (!owed.is_empty()).then_some(Request::ReportOwedCompactions(owed))
+    }
+
+    /// What to tell the controller, if the metadata does not show the files that we have set aside.
+    pub fn unreported_set_aside(&self) -> Option<Request> {
+        let of = |certainty| self.cx.store.set_aside_files().filter(move |file| file.certainty == certainty);
+        let files = SetAside {
+            committed_files: of(Certainty::Committed).count() as u32,
+            unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
+            newest_committed: of(Certainty::Committed)
+                .max_by_key(|file| file.number)
+                .map(ToString::to_string),
+        };
+        (self.own_registration()?.set_aside != files).then_some(Request::ReportSetAside(files))
+    }
+
+    /// Returns a report for the controller when one is due.
+    pub fn report_usage(&mut self, now: Now) -> Option<UsageReport> {
+        let store = &self.cx.store;
+        let disk = DiskUsage { stored_bytes: store.stored_bytes(), free_bytes: store.usable_bytes() };
+        self.review_room(now, disk);
+        self.usage_reporter.report(&self.cx, &mut self.roles, disk)
+    }
+
+    /// A replica stops arriving when only a third is left of the room that moves are to leave. The controller calls
+    /// its move off at half, so it does not wait for ever.
+    fn review_room(&mut self, now: Now, disk: DiskUsage) {
+        self.set_time(now);
+        self.cx.room_for_writes = disk.capacity() / 300 * (100 - self.cx.image.settings().move_disk_percent);
+        for role in self.roles.values_mut() {
+            if let Role::Follower(follower) = role {
+                follower.review_room(&mut self.cx);
+            }
+        }
+    }
+
+    /// Returns the peers that we have lost.
+    pub fn check_links(&mut self, now: Now) -> Vec<BrokerId> {
+        self.set_time(now);
+        self.ping_leaders_of_readers();
+        self.comparison.check_links(&mut self.cx, &mut self.roles)
+    }
+
+    /// What to tell the controller, if the metadata does not show what we cannot read.
+    pub fn unreported_damage(&self) -> Option<Request> {
+        self.repairs.unreported(&self.cx, &self.own_registration()?.unreadable)
+    }
+
+    pub fn review_strays(&mut self, now: Now) -> Vec<Request> {
+        self.set_time(now);
+        self.strays.review(&mut self.cx, &mut self.inquiries)
+    }
+}
