@@ -115,6 +115,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
+- [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
