@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
-use shoal_storage::{Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign, SharedTransactions};
+use shoal_storage::{
+    Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign, SharedTransactions,
+};
 
 use crate::barrier::changes::Change;
 use crate::fingerprints::Fingerprints;

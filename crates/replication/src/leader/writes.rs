@@ -99,7 +99,8 @@ impl Writes {
     }
 
     pub fn give_up_doubted_of(&mut self, cx: &mut Context, producer: i64) {
-        let is_its = |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
+        let is_its =
+            |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
         let its = self.doubted.extract_if(.., is_its);
         cx.notices.extend(its.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
     }

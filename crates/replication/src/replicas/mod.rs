@@ -190,7 +190,8 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
+        let unread_notices =
+            (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,
