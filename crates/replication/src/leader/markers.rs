@@ -13,7 +13,7 @@ impl Leader {
         let batch = marker_batch(marker, cx.store.timekeeper().time(cx.now).unix_ms);
         cx.may_take(&batch)?;
         // They would open another transaction, about which nobody has asked the coordinator.
-        self.give_up_doubted_of(cx, marker.producer.id);
+        self.writes.give_up_doubted_of(cx, marker.producer.id);
         self.take(cx, batch, SequenceCheck::Next, waiter)
     }
 
