@@ -59,7 +59,7 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
         Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
         Refusal::Overdue => ErrorCode::RequestTimedOut,
-        Refusal::DiskTrouble => ErrorCode::KafkaStorageError,
+        Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
         // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and

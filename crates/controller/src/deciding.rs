@@ -42,6 +42,7 @@ impl Parts {
             || self.floating.is_due(now.at)
             || self.health.deadline().is_some_and(|at| at <= now.at)
             || self.frames.deadline().is_some_and(|at| at <= now.at)
+            || self.tiers.deadline().is_some_and(|at| at <= now.at)
             || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
         self.inbox.is_ripe(now.at, image) || is_due
@@ -116,6 +117,7 @@ impl Parts {
             Request::ReportClock(_)
             | Request::ReportHealth(_)
             | Request::ReportOwedCompactions(_)
+            | Request::Tiering(_)
             | Request::Register { .. }
             | Request::Claim(_)
             | Request::ReleaseIps(_)
@@ -175,6 +177,7 @@ impl Parts {
             self.repair.wake(now.at);
         }
         self.frames.record(draft);
+        self.tiers.record(draft);
         self.refill_at = budget::refill(draft);
     }
 }

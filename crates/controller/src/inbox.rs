@@ -112,6 +112,7 @@ impl Inbox {
             | Request::UrgentReadIndex(_)
             | Request::ReportClock(_)
             | Request::ReportHealth(_)
+            | Request::Tiering(_)
             | Request::ReportFrames(_)
             | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,

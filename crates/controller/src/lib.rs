@@ -34,6 +34,7 @@ mod recovery;
 mod repair;
 mod resignation;
 mod routine;
+mod tiers;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -58,6 +59,7 @@ use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
+use crate::tiers::TierRequests;
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -82,6 +84,7 @@ struct Parts {
     distrusted: Distrusted,
     unreadable: UnreadableReports,
     frames: Frames,
+    tiers: TierRequests,
     health: Health,
     resignations: Resignations,
     repair: Repair,
@@ -103,6 +106,7 @@ impl Controller {
             distrusted: Distrusted::default(),
             unreadable: UnreadableReports::default(),
             frames: Frames::default(),
+            tiers: TierRequests::default(),
             health: Health::new(now.at),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -127,6 +131,7 @@ impl Controller {
             Request::ReportOwedCompactions(owed) => {
                 self.history.owed_compactions.hear(now.at, from.id, owed.into_iter())
             }
+            Request::Tiering(request) => self.parts.tiers.add(from, request),
             request => self.parts.inbox.add_request(now.at, from, request),
         }
     }
@@ -194,6 +199,7 @@ impl Controller {
             self.parts.repair.deadline(),
             self.parts.floating.deadline(),
             self.parts.frames.deadline(),
+            self.parts.tiers.deadline(),
             self.parts.refill_at,
         ])
     }

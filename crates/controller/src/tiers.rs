@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
-    BadObject, Floor, Image, Record, Refusal, RefusalKind, StoreTrouble, TierChange, TierProposal, TierRequest,
+    BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal, TierRequest,
     Topic, TopicConfig, words,
 };
 
-use crate::RECORDS_WORTH_A_COMMIT;
-use crate::draft::Draft;
+use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
 
 const REST_PER_PARTITION: Duration = Duration::from_micros(25);
 const SHORTEST_REST: Duration = Duration::from_millis(50);
@@ -134,14 +133,26 @@ pub fn delete_topic(draft: &mut Draft, topic: &Topic) {
     }
 }
 
-/// For a topic that is to have this config, with the cluster's defaults in it.
+/// No default may make a tiered topic a compacted one.
+pub fn check_defaults(image: &Image, settings: &Settings) -> Result<(), Refusal> {
+    let mut tiered = image.topics().filter(|it| it.config.tiering.is_enabled);
+    match tiered.find(|it| settings.config_of(&it.name, &it.config).retention.compact) {
+        Some(topic) => Err(Refusal::new(
+            RefusalKind::InvalidConfig,
+            format!("{} is tiered, and cannot be compacted; first give it cleanup.policy=delete.", topic.name),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// For a topic that is to be given this config.
 pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(), Refusal> {
     let (topic, is_wanted) = (image.topic_named(name), config.tiering.is_enabled);
     let is_unfit = |(id, trouble): &(_, &_)| image.is_live(*id) && !matches!(trouble, StoreTrouble::Away(_));
     let unfit = image.tiers.troubles.iter().map(|(&id, trouble)| (id, trouble)).filter(is_unfit);
     let unfit = Vec::from_iter(unfit.map(|(id, _)| id));
     let has_objects = || topic.is_some_and(|it| image.tiers.of_topic(it.id).any(|(_, tier)| !tier.is_empty()));
-    let objection = if let Some(conflict) = config.tiering_conflict() {
+    let objection = if let Some(conflict) = image.settings().config_of(name, config).tiering_conflict() {
         conflict.to_owned()
     } else if is_wanted == topic.is_some_and(|it| it.config.tiering.is_enabled) || !is_wanted && !has_objects() {
         return Ok(());

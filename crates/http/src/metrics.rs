@@ -83,6 +83,9 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_partitions_short", "Taking writes, but short of a copy.", partitions.short);
     page.gauge("shoal_cluster_partitions_moving", "With a copy on its way to another broker.", partitions.moving);
     page.gauge("shoal_cluster_losses", "Alarms about lost records that no operator has acknowledged.", status.losses.open);
+    let store = status.object_store.as_ref();
+    page.gauge("shoal_cluster_object_store_failing", "Brokers that cannot use the object store of tiered topics.", store.map_or(0, |it| it.brokers_failing.len()));
+    page.gauge("shoal_cluster_bad_objects", "Objects that readers have found missing or corrupt.", store.map_or(0, |it| it.bad_objects.len()));
 }
 
 #[rustfmt::skip]
@@ -124,6 +127,11 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_transferred_bytes_total", "Bytes of segments that replicas here have been sent whole, to catch up.", modes.bytes_transferred);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
     page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
+    page.counter("shoal_uploads_total", "Objects that it has uploaded and checked.", modes.uploads);
+    page.counter("shoal_uploaded_bytes_total", "Bytes of the records in those.", modes.bytes_uploaded);
+    page.gauge("shoal_not_uploaded_bytes", "What the tiered partitions that it leads have yet to upload.", modes.bytes_not_uploaded);
+    page.counter("shoal_downloaded_bytes_total", "Bytes of records that it has read from the object store.", modes.bytes_downloaded);
+    page.counter("shoal_object_store_failures_total", "Jobs that the object store has failed.", modes.object_store_failures);
 }
 
 #[rustfmt::skip]

@@ -15,6 +15,7 @@ use crate::{Layout, Process, View};
 const POLL: Duration = Duration::from_millis(10);
 const TIME_TO_FORM: Duration = Duration::from_secs(60);
 const TIME_TO_STOP: Duration = Duration::from_secs(15);
+const TIME_TO_FIND_STORE: Duration = Duration::from_secs(30);
 
 /// How a cluster keeps strangers out. The default is not at all.
 #[derive(Clone, Default)]
@@ -140,6 +141,18 @@ impl LocalCluster {
             }
         }
         self.check_alive()
+    }
+
+    /// Until then a tiered topic would be refused.
+    pub fn await_object_store(&mut self) -> Result<()> {
+        let (deadline, address) = (Instant::now() + TIME_TO_FIND_STORE, self.layout.address(0).to_string());
+        while !self.ask(async |client| client.status_at(&address).await).is_ok_and(|it| it.object_store.is_some()) {
+            self.check_alive()?;
+            let log = self.layout.log(0);
+            ensure!(Instant::now() < deadline, "no broker can write to the object store; see {}", log.display());
+            sleep(POLL);
+        }
+        Ok(())
     }
 
     pub fn view(&self, broker: u16) -> Result<View> {

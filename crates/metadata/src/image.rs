@@ -18,7 +18,7 @@ use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, ElectionHistory, Event, Fences,
-    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings,
+    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings, TierChange, Tiers,
     Topic,
 };
 
@@ -69,6 +69,8 @@ pub struct Image {
     pub fences: Fences,
     #[serde(skip)]
     pub first_epochs: FirstEpochs,
+    #[serde(skip)]
+    pub tiers: Tiers,
 }
 
 impl Image {
@@ -91,6 +93,7 @@ impl Image {
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
+        records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
         records
     }
 
@@ -171,6 +174,10 @@ impl Image {
 
     pub fn topics(&self) -> impl Iterator<Item = &Topic> {
         self.topics.values().map(Arc::as_ref)
+    }
+
+    pub fn is_tiered(&self, id: TopicId) -> bool {
+        self.topic(id).is_some_and(|topic| topic.config.tiering.is_enabled)
     }
 
     pub fn next_topic_id(&self) -> TopicId {
@@ -297,6 +304,7 @@ impl Image {
                 };
                 self.brokers.insert(id, Arc::new(broker));
                 self.gone.remove(&id);
+                self.tiers.troubles.remove(&id);
                 delta.brokers.push(id);
             }
             Record::HealthChanged(id, health) => {
@@ -345,6 +353,7 @@ impl Image {
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 self.gone.remove(&id);
+                self.tiers.troubles.remove(&id);
                 delta.brokers.push(id);
             }
             Record::DiskDrained(id, Some(disk)) => _ = self.drained_disks.insert(id, disk),
@@ -448,6 +457,14 @@ impl Image {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);
             }
+            Record::Tiering(change) => {
+                if let TierChange::Moved(id, _) | TierChange::BadObjectsFound(id, _) = *change {
+                    let Some(partition) = self.partition(id) else { return };
+                    let is_held = delta.holder.is_none_or(|holder| partition.replica(holder).is_some());
+                    delta.partitions.extend(is_held.then_some(id));
+                }
+                self.tiers.apply(*change);
+            }
             Record::FencesRestated(fences) => self.fences = *fences,
             Record::Decided { index, author, subjects } => {
                 subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
@@ -507,6 +524,7 @@ impl Image {
     fn remember_deletion(&mut self, topic: &Topic) {
         self.deleted_names.remember(&topic.name);
         self.first_epochs.of_topics.remove(&topic.id);
+        self.tiers.forget_topic(topic.id);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

@@ -84,6 +84,7 @@ pub enum Request {
     ReportRepaired(Vec<PartitionId>),
     /// The sender could not serve these from their starts until it has compacted them.
     ReportOwedCompactions(Vec<PartitionId>),
+    Tiering(crate::TierRequest),
 }
 
 impl Request {
@@ -105,6 +106,7 @@ impl Request {
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportOwedCompactions(_)
+            | Self::Tiering(_)
             | Self::ReportDropped(_) => true,
             _ => false,
         }

@@ -46,6 +46,7 @@ pub enum DataInput {
     /// From any bulk connection that another broker has dialled.
     BulkFrame(Bytes),
     Disk(Done),
+    ObjectStore(shoal_tier::Done),
     CheckedPassword(api::CheckedPassword),
     Control(ToData),
 }
@@ -71,6 +72,8 @@ pub enum DataOutput {
     LinkSend(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),
+    /// Only after [`DataPlane::use_object_store`]. They may all run at once.
+    ObjectStore(shoal_tier::Job),
     /// Slow: for another thread.
     CheckPassword(api::PasswordCheck),
     Control(FromData),
@@ -118,6 +121,10 @@ impl DataPlane {
         })
     }
 
+    pub fn use_object_store(&mut self) {
+        self.replicas.use_object_store();
+    }
+
     pub fn handle(&mut self, now: Now, input: DataInput) {
         let Self { api, replicas, .. } = self;
         match input {
@@ -140,6 +147,7 @@ impl DataPlane {
             DataInput::BulkDialed(address, link) => replicas.handle_bulk_dialed(now, address, link),
             DataInput::BulkFrame(frame) => replicas.handle_bulk_frame(now, frame),
             DataInput::Disk(done) => replicas.handle_disk(now, done),
+            DataInput::ObjectStore(done) => replicas.handle_object_store(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
                 api.handle_image(now, &delta, replicas);
@@ -166,7 +174,13 @@ impl DataPlane {
                 replicas.report_owed_compactions();
                 let of_old_logs = replicas.review_strays(now);
                 api.handle_troubles(troubles);
+                let tiering = replicas.tiering_counts();
                 let modes = Modes {
+                    uploads: tiering.uploads,
+                    bytes_uploaded: tiering.bytes_uploaded,
+                    bytes_not_uploaded: tiering.bytes_not_uploaded,
+                    bytes_downloaded: tiering.bytes_read,
+                    object_store_failures: tiering.failures,
                     bytes_transferred: replicas.store().bytes_transferred(),
                     bytes_written_once: replicas.store().bytes_written_once(),
                     cold_reads: replicas.store().cold_reads(),
@@ -218,6 +232,7 @@ impl DataPlane {
             replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
             replication::Output::Hangup(link) => DataOutput::Hangup(link),
             replication::Output::Disk(job) => DataOutput::Disk(job),
+            replication::Output::ObjectStore(job) => DataOutput::ObjectStore(job),
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
             replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),

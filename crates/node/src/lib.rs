@@ -34,6 +34,7 @@ pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{LARGEST_FRAME, LinkId};
 pub use shoal_status::{Load, Traffic};
 pub use shoal_storage as storage;
+pub use shoal_tier as tier;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{BrokerState, Image, Task};
 use shoal_storage::{Log, Lsn, Store};
+use shoal_tier::Tiering;
 
 use crate::barrier::{Barrier, Waiting};
 use crate::catch_up::pace::Pace;
@@ -51,6 +52,7 @@ pub struct Context {
     /// Those that have yet to be reported.
     pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
+    pub tiering: Tiering,
 }
 
 /// Which batches this broker's followers take.
@@ -105,6 +107,7 @@ impl Context {
             barrier: Barrier::default(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
+            tiering: Tiering::new(me),
         }
     }
 
@@ -127,6 +130,13 @@ impl Context {
     pub fn next_round(&mut self) -> u64 {
         self.rounds += 1;
         self.rounds
+    }
+
+    /// This run has forgotten records. Our next one is a suspect, and must outrank no replica that has them.
+    pub fn note_reverted(&mut self, id: PartitionId) {
+        self.store.clear_stamp(id);
+        self.after_sync(AfterSync::Reverted);
+        self.is_reverted = true;
     }
 
     /// Waits for all that has been written so far.

@@ -32,6 +32,10 @@ impl Expiries {
         self.found.entry(id).or_insert((round, expiry));
     }
 
+    pub fn is_time_in_question(&self) -> bool {
+        self.time_in_question.is_some()
+    }
+
     pub fn note_time(&mut self, round: u64, time: ClusterTime) {
         self.time_in_question.get_or_insert((round, time));
     }

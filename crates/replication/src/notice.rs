@@ -38,6 +38,8 @@ pub enum Refusal {
     Overdue,
     #[error("this broker's disk is full, damaged or too slow")]
     DiskTrouble,
+    #[error("the object store cannot give these records")]
+    StoreTrouble,
     #[error("the batch does not follow its producer's last")]
     OutOfOrderSequence,
     #[error("the producer has a newer epoch")]
@@ -63,6 +65,7 @@ pub enum Output {
     Send(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),
+    ObjectStore(shoal_tier::Job),
     Ask(Request),
     /// The link to this broker broke or went quiet.
     Suspect(BrokerId),

@@ -53,6 +53,8 @@ pub struct Config {
     pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
     pub super_users: Vec<String>,
+    /// For tiered topics.
+    pub object_store: Option<shoal_bucket::Bucket>,
 }
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
@@ -165,6 +167,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         let result = folder::once_there_is_room(recover).and_then(|plane| {
             DataLoop::new(plane, data_reactor, control.clone(), logs, ports, certificates, limits)
                 .with_floating_port(floating_port.map(|port| (port, first_terms)))
+                .with_object_store(config.object_store)
                 .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                 .run()
         });

@@ -6,7 +6,7 @@ use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
 use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image};
 
-use crate::{BrokerStatus, Counts, Finding, Health, ShownState, Viewpoint};
+use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
 pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -> (Health, String) {
     let refusing = partitions.offline + partitions.read_only;
@@ -31,6 +31,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but some copies are damaged.".to_owned())
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
+    } else if let Some(headline) = ObjectStore::of(from.image).and_then(|store| store.headline()) {
+        (Health::Degraded, headline.to_owned())
     } else if brokers.iter().any(|broker| broker.clock_ahead_ms.is_some() || broker.clock_disputed) {
         (Health::Degraded, "Every partition takes writes, but the brokers' clocks disagree.".to_owned())
     } else if brokers.iter().any(|broker| broker.hook_fails) {
@@ -104,6 +106,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "`shoal losses` lists them. The cluster is not called healthy until you acknowledge them.",
         );
     }
+    ObjectStore::of(from.image).into_iter().for_each(|store| store.list_findings(from.image, &mut found));
     let damaged = with_damage(from.image);
     if !damaged.is_empty() {
         let copies = damaged.iter().map(|broker| broker.unreadable.copies as usize).sum();

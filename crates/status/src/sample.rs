@@ -139,6 +139,12 @@ pub struct Modes {
     pub bytes_transferred: u64,
     /// Reads of records that had left memory.
     pub cold_reads: u64,
+    /// Of tiered topics.
+    pub uploads: u64,
+    pub bytes_uploaded: u64,
+    pub bytes_not_uploaded: u64,
+    pub bytes_downloaded: u64,
+    pub object_store_failures: u64,
 }
 
 impl Sample {

@@ -5,7 +5,7 @@ use shoal_base::{BrokerId, Stall, Version, Versions};
 use shoal_metadata::{Absence, BrokerState, ClockState, Image, QuorumStatus};
 
 use crate::census::Census;
-use crate::{Counts, Losses, TopicSummary, findings};
+use crate::{Counts, Losses, ObjectStore, TopicSummary, findings};
 
 /// All that a broker knows.
 #[derive(Clone, Copy)]
@@ -27,7 +27,7 @@ pub struct Viewpoint<'a> {
 pub enum Health {
     Healthy,
     /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
-    /// clock, a hook or a firewall is wrong.
+    /// clock, a hook, a firewall or the object store is wrong.
     Degraded,
     /// Some partition takes no writes, or there is no controller to tell.
     Failing,
@@ -64,6 +64,8 @@ pub struct Status {
     pub budget_spent_percent: u32,
     /// Those reactions pause, because that budget ran out.
     pub reactions_paused: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub object_store: Option<ObjectStore>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -242,6 +244,7 @@ impl Status {
             topics,
             losses: Losses::of(from.image),
             budget_spent_percent: from.image.budget().spent_percent(),
+            object_store: ObjectStore::of(from.image),
             reactions_paused: from.image.budget().is_paused,
         }
     }

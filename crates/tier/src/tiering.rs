@@ -115,7 +115,7 @@ impl Tiering {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id));
         match (led, query.pick) {
             (Some((led, log)), Pick::AsLateAs(time)) if led.wanted.max_timestamp < time && !led.has_gap(log) => {
-                Remote::Passed(log.start())
+                Remote::Passed
             }
             (Some((led, log)), _) if self.has_store => {
                 self.reads.look_up(&Place { now, id: query.id, folder: &led.folder, log }, query)

@@ -96,6 +96,12 @@ fn plan(
         HIGH_WATERMARK => leading.high_watermark,
         _ => return Err(ErrorCode::OffsetOutOfRange.into()),
     };
+    if let Some(remote) = leading.log.remote() {
+        // Every leader goes on from what its predecessors have uploaded, so only the present one's word is needed.
+        let floor = Floor { offset: before.max(remote.start), epoch: leading.epoch };
+        let start = floor.offset.max(leading.log.kept_from());
+        return Ok((Admin::DeleteRecords { partition, floor, earlier: Vec::new() }, start));
+    }
     let offset = before.max(leading.log.start());
     let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
     // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is

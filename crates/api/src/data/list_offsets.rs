@@ -353,7 +353,7 @@ impl Question {
                 let end = log.first_batch_after(LeaderEpoch(asked));
                 match log.end_of_epoch(LeaderEpoch(asked)) {
                     Some((found, _)) => (found.0, end),
-                    None => (asked, end.max(log.start())),
+                    None => (asked, end.max(log.kept_from())),
                 }
             }
         };
@@ -372,10 +372,11 @@ impl Question {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) =
-            (leading.log.start(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
+            (leading.log.kept_from(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
+        let uploaded = replicas.image().tiers.get(id).filter(|_| start < leading.log.start());
         let time = match asked {
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
-            MAX_TIMESTAMP => leading.log.max_timestamp().unwrap_or(0),
+            MAX_TIMESTAMP => leading.log.max_timestamp().max(uploaded.map(|it| it.max_timestamp)).unwrap_or(0),
             time @ 0.. => time,
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
@@ -437,11 +438,15 @@ impl Search {
     ) -> Result<Option<Found>, ErrorCode> {
         while *searched_bytes < SEARCH_BYTES_A_POLL {
             let log = replicas.leading(id).map_err(code_of)?.log;
-            let from = self.scan_from.map(|from| log.skip_earlier(from.max(readable.start), self.time));
+            let from = self.scan_from.map(|from| from.max(readable.start));
             let until = if self.greatest.is_some() { self.log_end.min(readable.end) } else { readable.end };
             let (from, pick) = match from {
                 None => (0, Pick::AsLateAs(self.time)),
-                Some(from) if from < until => (from, Pick::Bytes(SCAN_BYTES)),
+                // The object store is searched, and never scanned.
+                Some(from) if from < log.start().min(until) => (from, Pick::AsLateAs(self.time)),
+                Some(from) if log.skip_earlier(from, self.time) < until => {
+                    (log.skip_earlier(from, self.time), Pick::Bytes(SCAN_BYTES))
+                }
                 Some(_) => return Ok(Some(self.greatest.unwrap_or(NOTHING))),
             };
             let read = Read { reader: self.reader, id, from, isolation: self.isolation, pick };

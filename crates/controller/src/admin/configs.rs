@@ -7,6 +7,7 @@ use shoal_metadata::{ConfigKind, ListEdit, Record, RefusalKind, Settings, TopicC
 
 use super::{Answer, find_topic, refuse};
 use crate::draft::Draft;
+use crate::tiers;
 
 type Given = BTreeMap<String, String>;
 type Changes = BTreeMap<String, Option<String>>;
@@ -15,6 +16,7 @@ pub fn topic(draft: &mut Draft, id: TopicId, changes: Changes, replace: bool) ->
     let topic = find_topic(draft.image(), id)?;
     let config = TopicConfig::parse(merge(&topic.config.given, changes, replace))?;
     check_keys_exist_in(draft.image().version, &config.given)?;
+    tiers::check_config(draft.image(), &topic.name, &config)?;
     if config.given != topic.config.given {
         let note = format!("topic {} now has {}", topic.name, in_words(&config.given));
         draft.push(Record::TopicConfigured(id, Box::new(config)));
@@ -56,6 +58,7 @@ fn edited(list: &str, edit: &ListEdit) -> String {
 pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
     let settings = Settings::parse(merge(&draft.image().settings().given, changes, replace))?;
     check_keys_exist_in(draft.image().version, &settings.given)?;
+    tiers::check_defaults(draft.image(), &settings)?;
     if settings != *draft.image().settings() {
         let note = format!("the cluster now has {}", in_words(&settings.given));
         draft.push(Record::SettingsChanged(Box::new(settings)));

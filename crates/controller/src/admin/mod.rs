@@ -124,6 +124,9 @@ impl<'a> Desk<'a> {
                 configs::topic_lists(draft, topic, changes, edits)
             }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
+            Admin::DeleteRecords { partition, floor, .. } if draft.image().is_tiered(partition.topic) => {
+                crate::tiers::delete_records(draft, partition, floor)
+            }
             Admin::DeleteRecords { partition, floor, earlier } => earlier
                 .into_iter()
                 .chain([floor])

@@ -12,7 +12,7 @@ use shoal_metadata::{
 use super::{Answer, check_assignment, find_topic, refuse};
 use crate::draft::Draft;
 use crate::layout::Layout;
-use crate::{leadership, names, placement, words};
+use crate::{leadership, names, placement, tiers, words};
 
 const EPOCHS: Threshold<i32> =
     threshold!("controller: leader epochs that a partition has left", i32::MAX, 1 << 20);
@@ -41,6 +41,7 @@ pub fn create(
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
     check_keys_exist_in(draft.image().version, &config.given)?;
+    tiers::check_config(image, &name, &config)?;
     names::check_free(image, &name)?;
     let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
     let default_copies = image.settings().default_copies_of(&name);
@@ -112,6 +113,7 @@ pub fn grow(
 
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     let topic = find_topic(draft.image(), id)?.clone();
+    tiers::delete_topic(draft, &topic);
     draft.push(Record::TopicDeleted(id));
     draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
     names::hold(draft, &topic);

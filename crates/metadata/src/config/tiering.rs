@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_base::Retention;
 
-use super::{Parsed, TopicConfig, limit};
+use super::{Parsed, Settings, TopicConfig, limit};
 
 /// Segments go whole, so a local limit is kept to within this fraction.
 const SEGMENTS_IN_A_LIMIT: u32 = 4;
@@ -64,5 +64,12 @@ impl TopicConfig {
                 "remote.log.delete.on.disable must be false: objects go only by retention, or with their records or topic.",
             )
         }
+    }
+}
+
+impl Settings {
+    /// What a topic that is given this config has under these settings.
+    pub fn config_of(&self, topic: &str, given: &TopicConfig) -> TopicConfig {
+        self.defaults_of(topic).map_or_else(|| given.clone(), |defaults| given.over(defaults))
     }
 }

@@ -11,7 +11,7 @@ use shoal_storage::Log;
 
 use super::Leader;
 use super::prefix::{Finding, Matching};
-use crate::context::{AfterSync, Context};
+use crate::context::Context;
 use crate::fingerprints::Fingerprints;
 use crate::message::{FromLeader, Message, Position, Session};
 
@@ -125,10 +125,7 @@ impl Leader {
     ) {
         if self.must_yield(cx, follower, theirs, differs_from) {
             mark!("replication: a leader yields to a follower whose records it lacks");
-            // Our next run is a suspect, and must not outrank that follower.
-            cx.store.clear_stamp(self.id);
-            cx.after_sync(AfterSync::Reverted);
-            cx.is_reverted = true;
+            cx.note_reverted(self.id);
         } else {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);

@@ -277,6 +277,7 @@ impl Leader {
         self.cut_uncommitted_tail(cx);
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
+        cx.tiering.stop_leading(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
     }
 

@@ -31,6 +31,10 @@ pub struct SettledStart {
 impl SettledStart {
     pub fn is_settled(&self, cx: &Context, id: PartitionId, followers: &[Progress]) -> bool {
         let start = cx.log(id).start();
+        // A tier's start is in the metadata, unless that has yet to hear of what was deleted before the topic was tiered.
+        if let Some(remote) = cx.log(id).remote() {
+            return !remote.is_empty() || start <= remote.end;
+        }
         let floors = || cx.image.topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
         start <= self.offset
             || start <= self.own_synced && followers_before(followers, start).next().is_none()
@@ -47,6 +51,9 @@ impl SettledStart {
         asks: &mut Asks,
     ) -> bool {
         let (offset, now) = (cx.log(id).start(), cx.now.at);
+        if cx.log(id).remote().is_some() {
+            return false;
+        }
         if self.is_settled(cx, id, followers) {
             cx.notices.extend((self.offset < offset).then_some(Notice::Readable(id)));
             *self = Self { offset, ..Self::default() };

@@ -38,6 +38,7 @@ impl Replicas {
         self.read_index_asked = Default::default();
         let cx = &mut self.cx;
         let confirmed = cx.expiries.confirm(|round| cx.barrier.has_read_index(round));
+        cx.expiries.confirmed_time.into_iter().for_each(|time| cx.tiering.confirm(cx.now, &cx.store, time));
         for (id, Expiry { cutoffs, uncommitted_before, compact_before }) in confirmed {
             if let Some(leader) = self.roles.leader(id) {
                 cutoffs.into_iter().for_each(|cutoffs| leader.handle_expired(cx, cutoffs));

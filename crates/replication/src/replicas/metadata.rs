@@ -5,6 +5,7 @@ use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk, Partition};
 use shoal_storage::{Label, Log};
 
 use super::Replicas;
+use crate::context::Context;
 use crate::role::Role;
 use crate::safekeeping::{delete_before, is_of_another_topic};
 
@@ -21,6 +22,7 @@ impl Replicas {
         }
         self.cx.image = image.clone();
         self.note_changes(delta);
+        self.cx.tiering.handle_image();
         self.cx.store.set_version(image.version);
         self.cx.store.set_erasure_deadline(image.settings().erasure_deadline);
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
@@ -90,11 +92,11 @@ impl Replicas {
         if is_stray && !self.strays.try_to_remove(&mut self.cx, id) {
             return;
         }
-        let Some((topic, partition)) = ours else { return };
+        let Some((topic, partition)) = ours else { return self.cx.tiering.forget(id) };
         self.strays.forget(id);
 
         let cx = &mut self.cx;
-        let retention = Retention { grace: image.settings().retention_grace, ..topic.config.retention };
+        let retention = Retention { grace: image.settings().retention_grace, ..topic.config.local_retention() };
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             cx.expiries.call_off(id);
             cx.store.open(id, retention);
@@ -102,16 +104,21 @@ impl Replicas {
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
+        if !self.meet_tier(id, partition) {
+            return;
+        }
+        let cx = &mut self.cx;
         // A floor names no writer, so a log that is out of sync must first be found to be of this history.
         let has_begun = matches!(self.roles.get(&id), Some(Role::Follower(it)) if it.has_begun());
         if has_begun || partition.in_sync().any(|it| it == cx.me.id) {
+            let delete = |cx: &mut Context, start| match partition.leader == Some(cx.me.id) {
+                true => cx.store.raise_start(id, start),
+                false => delete_before(cx, id, start),
+            };
             for &floor in topic.floors_of(id.index) {
-                let reach = reach_of(floor, cx.log(id), image.election_history(id));
-                match partition.leader == Some(cx.me.id) {
-                    true => cx.store.raise_start(id, reach),
-                    false => delete_before(cx, id, reach),
-                }
+                delete(cx, reach_of(floor, cx.log(id), image.election_history(id)));
             }
+            image.tiers.get(id).into_iter().for_each(|tier| delete(cx, tier.start));
         }
         if cx.log(id).is_damaged() {
             self.repairs.note_damage(id);
@@ -126,6 +133,8 @@ impl Replicas {
             leader.handle_metadata(cx, partition, &topic.config);
             leader.review_generation(cx);
         }
+        let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
+        cx.tiering.handle_partition(cx.now, image, &cx.store, id, leads);
     }
 
     /// Fellow followers are linked too, so that a failover finds its connections ready.

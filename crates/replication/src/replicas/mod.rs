@@ -13,6 +13,7 @@ pub mod read;
 mod reports;
 mod review;
 pub mod serve;
+mod tiering;
 mod transactions;
 
 use std::collections::VecDeque;
@@ -105,6 +106,7 @@ impl Replicas {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
             self.cx.barrier.handle_new_controller(now.at);
+            self.cx.tiering.handle_controller(controller);
         }
     }
 
@@ -176,6 +178,7 @@ impl Replicas {
         self.catch_up.feed_laggards(&mut self.cx, &mut self.roles, outputs);
         self.stop_leading_if_reverted();
         self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
+        self.poll_tiering(outputs);
         self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
@@ -198,6 +201,7 @@ impl Replicas {
             self.cx.barrier.deadline(),
             self.catch_up.due,
             self.comparison.deadline(),
+            self.cx.tiering.deadline(),
             self.cx.store.deadline(),
         ])
     }

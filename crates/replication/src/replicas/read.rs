@@ -7,6 +7,7 @@ use std::task::Poll;
 
 use shoal_base::{Batches, BrokerId, Now, Offset, PartitionId};
 use shoal_storage::{AbortedBatches, Log, Lookup, Pick, Query, Reader, Span};
+use shoal_tier::Remote;
 
 use super::Replicas;
 use crate::message::{FromFollower, Message};
@@ -28,10 +29,9 @@ pub struct Offsets {
 }
 
 impl Offsets {
-    /// Every log is wholly local.
     pub fn of(log: &Log) -> Self {
-        let (start, high_watermark) = (log.start(), log.committed());
-        Self { start, local_start: start, last_stable: log.last_stable(), high_watermark }
+        let (start, high_watermark) = (log.kept_from(), log.committed());
+        Self { start, local_start: log.start(), last_stable: log.last_stable(), high_watermark }
     }
 
     pub fn end_for(self, isolation: Isolation) -> Offset {
@@ -72,15 +72,24 @@ impl Read {
 
 impl Replicas {
     pub fn read(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
-        let query = self.query_for(read)?;
-        let mut span = match self.cx.store.look_up(&query) {
-            Lookup::Found(span) => span,
-            Lookup::Loading => return Ok(Poll::Pending),
-            Lookup::Damaged => return Err(Refusal::DiskTrouble),
+        let (query, cx) = (self.query_for(read)?, &mut self.cx);
+        let is_remote = query.offsets.start < cx.log(read.id).start();
+        let (mut span, aborted) = match is_remote.then(|| cx.tiering.look_up(cx.now.at, &cx.store, &query)) {
+            Some(Remote::Found(span, aborted)) => (span, Some(aborted)),
+            Some(Remote::Loading) => return Ok(Poll::Pending),
+            Some(Remote::Unavailable) => return Err(Refusal::StoreTrouble),
+            Some(Remote::Passed) | None => match cx.store.look_up(&query) {
+                Lookup::Found(span) => (span, None),
+                Lookup::Loading => return Ok(Poll::Pending),
+                Lookup::Damaged => return Err(Refusal::DiskTrouble),
+            },
         };
         // A consumer could drop them itself, but only if it meets their markers, which may be purged or given up.
         if let (Isolation::ReadCommitted, Pick::Bytes(_)) = (read.isolation, read.pick) {
-            span.hide_aborted(&AbortedBatches::of(self.cx.log(read.id).aborted_within(span.offsets())));
+            match aborted {
+                Some(aborted) => span.hide_aborted(&aborted),
+                None => span.hide_aborted(&AbortedBatches::of(cx.log(read.id).aborted_within(span.offsets()))),
+            }
         }
         if !self.cx.image.skips(read.id).is_empty() {
             let mut batches = Vec::from_iter(span.pieces.drain(..).flat_map(Batches::split));
@@ -95,7 +104,11 @@ impl Replicas {
 
     /// Begins a read that is about to be asked for, if the disk has time. Returns whether it is under way or done.
     pub fn read_ahead(&mut self, read: Read) -> bool {
-        self.query_for(read).is_ok_and(|query| self.cx.store.load_ahead(&query))
+        let (Ok(query), cx) = (self.query_for(read), &mut self.cx) else { return false };
+        match query.offsets.start < cx.log(read.id).start() {
+            true => cx.tiering.load_ahead(cx.now.at, &cx.store, &query),
+            false => cx.store.load_ahead(&query),
+        }
     }
 
     /// For a client that has gone.
@@ -109,7 +122,7 @@ impl Replicas {
             _ => self.leading(id)?.log,
         };
         let end = Offsets::of(log).end_for(isolation);
-        Ok(Query { reader, id, offsets: from..end, pick })
+        Ok(Query { reader, id, offsets: from.max(log.kept_from())..end, pick })
     }
 
     /// The log, if we follow and may serve from this offset. A [`Notice::Readable`] comes whenever that may have changed.

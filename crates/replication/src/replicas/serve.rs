@@ -123,7 +123,7 @@ impl Replicas {
         let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
         let is_settled =
             || leader.predecessors_serve_until(&self.cx) <= now.at && leader.is_start_settled(&self.cx);
-        Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
+        Some(self.cx.log(id).kept_from()).filter(|&start| start == 0 || is_settled())
     }
 
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.

@@ -10,6 +10,7 @@ mod client;
 mod clients;
 mod connection;
 mod disk;
+mod object_store;
 mod parse_pool;
 mod socket_threads;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use self::clients::Clients;
 pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
+use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
 use self::socket_threads::{LONG_WRITE_BYTES, SocketThreads};
 use crate::certificates::Certificates;
@@ -46,6 +48,7 @@ pub struct DataLoop {
     control: Mailbox<ControlMail>,
     parsers: ParsePool,
     disk: DiskLanes,
+    object_store: Option<ObjectStoreLane>,
     passwords: Workers,
     /// Each client port is in one of these two: it refuses connections until the broker can answer them.
     ports: Vec<(Port, Terms)>,
@@ -80,6 +83,7 @@ impl DataLoop {
             plane,
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
+            object_store: None,
             passwords: Workers::new("passwords", 1),
             socket_threads: SocketThreads::new(reactor.mailbox()),
             bulk: BulkConnections::new(reactor.mailbox()),
@@ -101,6 +105,14 @@ impl DataLoop {
 
     pub fn with_floating_port(self, floating_port: Option<(Port, Terms)>) -> Self {
         Self { floating_port, ..self }
+    }
+
+    pub fn with_object_store(mut self, bucket: Option<shoal_bucket::Bucket>) -> Self {
+        if let Some(bucket) = bucket {
+            self.plane.use_object_store();
+            self.object_store = Some(ObjectStoreLane::new(bucket, self.reactor.mailbox()));
+        }
+        self
     }
 
     pub fn only_in_an_open_cluster(self, needs_open_cluster: bool) -> Self {
@@ -291,6 +303,7 @@ impl DataLoop {
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
             DataOutput::Disk(job) => self.disk.run(job),
+            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
                 self.passwords

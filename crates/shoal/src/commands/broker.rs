@@ -11,6 +11,8 @@ use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
+use anyhow::Context;
+use shoal_bucket::Bucket;
 use shoal_server::{ClientListener, Config, FloatingIp, OAuth, Probe, Protocol, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -100,6 +102,12 @@ pub struct Args {
     /// Where it serves the dashboard, /metrics, /livez and /readyz. Without this, nowhere.
     #[arg(long, env = "SHOAL_HTTP", value_name = "HOST:PORT", value_parser = endpoint)]
     http: Option<Endpoint>,
+    // Gains tiered topics. It is off because Shoal needs no store to run. Give it to every broker before a topic gets
+    // remote.storage.enable. See journal/tiered-storage.md.
+    /// Where tiered topics keep their old records, the same for all brokers: s3://BUCKET/PREFIX, gs://BUCKET/PREFIX,
+    /// az://CONTAINER/PREFIX, or a folder that all share. Keys come from that cloud's usual environment variables.
+    #[arg(long, env = "SHOAL_OBJECT_STORE", value_name = "URL")]
+    object_store: Option<String>,
     // Gains that a `shoal init` which is run by mistake on wiped seeds founds nothing; no gain was measured. It
     // is off because a new cluster has no id yet. Set it where that command might be run again, or where
     // clusters share a secret and addresses. See journal/founding.md.
@@ -235,6 +243,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         lets_everyone_in: args.let_everyone_in,
         admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
         super_users: args.super_users,
+        object_store: args.object_store.map(|url| Bucket::open(&url)).transpose().context("--object-store")?,
         tls: args.tls_cert.map(|certificate| TlsFiles {
             key: args.tls_key.unwrap_or_else(|| certificate.clone()),
             certificate,

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_local_cluster::{Interrupt, Layout, LocalCluster};
+use shoal_local_cluster::{Interrupt, Layout, LocalCluster, Locks};
 
 use crate::print;
 
@@ -24,12 +24,19 @@ pub struct Args {
     /// The first broker's address; each broker takes two ports, counting up from here
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9092")]
     listen: SocketAddr,
+    /// Where tiered topics keep their old records: a folder, or a URL as for `shoal broker`
+    #[arg(long, value_name = "URL")]
+    object_store: Option<String>,
 }
 
-pub fn run(Args { brokers, racks, data_dir, listen }: Args) -> Result<()> {
+pub fn run(Args { brokers, racks, data_dir, listen, object_store }: Args) -> Result<()> {
     let program = std::env::current_exe()?;
     let layout = Layout { program, folder: data_dir, brokers, racks, first_address: listen };
-    let mut cluster = LocalCluster::start(layout)?;
+    let environment = Vec::from_iter(object_store.iter().map(|url| ("SHOAL_OBJECT_STORE", url.into())));
+    let mut cluster = LocalCluster::start_locked(layout, Locks { environment, ..Locks::default() })?;
+    if object_store.is_some() {
+        cluster.await_object_store()?;
+    }
     let interrupt = Interrupt::catch()?;
     introduce(cluster.layout())?;
     while !interrupt.happened() {

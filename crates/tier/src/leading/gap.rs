@@ -52,7 +52,7 @@ impl Shortfall {
         let doubt = if log.end() < tier.end {
             (is_of_last(log.end() - 1) != Some(true)).then_some(Certainty::Unconfirmed)
         } else if log.start() <= tier.end && is_of_last(tier.end - 1) == Some(false) {
-            Some(Certainty::Uncertain)
+            Some(Certainty::Committed)
         } else {
             return None;
         };

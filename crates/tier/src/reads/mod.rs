@@ -36,8 +36,8 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub enum Remote {
     /// With the aborted transactions among its batches.
     Found(Span, Arc<AbortedBatches>),
-    /// Nothing before this offset is what was asked for, and the rest is local.
-    Passed(Offset),
+    /// What was asked for can only be local.
+    Passed,
     /// The partition will be [woken](crate::Output::Readable).
     Loading,
     /// For now, or until somebody puts an object back.
@@ -88,7 +88,7 @@ impl Reads {
         let (mut from, mut has_bisected) = known.unwrap_or((query.offsets.start, false));
         let answer = loop {
             if from >= place.log.start().min(query.offsets.end) {
-                break Remote::Passed(from);
+                break Remote::Passed;
             }
             match self.step(place, from, time, max_bytes) {
                 Step::Skip(until) => from = until,

@@ -77,6 +77,7 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
+        has_object_store: false,
         // These begin as the last release, and may be upgraded amid the faults.
         versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }

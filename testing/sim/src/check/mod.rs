@@ -16,6 +16,7 @@ mod fairness;
 mod forgetting;
 mod ledger;
 mod liveness;
+mod objects;
 mod order;
 mod overrides;
 mod ownership;

@@ -48,6 +48,7 @@ pub struct Machine {
     pub loses_request: fn(&shoal_metadata::Request) -> bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
+    pub(super) starts: u64,
 }
 
 pub struct Process {
@@ -89,6 +90,7 @@ impl Machine {
             loses_request: |_| false,
             jobs: Vec::new(),
             jobs_given: 0,
+            starts: 0,
         }
     }
 
@@ -113,6 +115,7 @@ impl World {
     /// Does nothing if the broker runs already, or if a hung disk would keep it from starting.
     pub fn start(&mut self, broker: BrokerId) {
         let (config, now, limits) = (self.config(broker), self.now, self.setup.storage);
+        let has_object_store = self.setup.has_object_store;
         let machine = self.machine_mut(broker);
         machine.powered = true;
         if machine.process.is_some() || machine.devices.iter().any(|device| device.hung) {
@@ -145,7 +148,11 @@ impl World {
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
         match planes {
-            Ok((control, data)) => {
+            Ok((control, mut data)) => {
+                if has_object_store {
+                    data.use_object_store();
+                }
+                machine.starts += 1;
                 machine.process = Some(Box::new(Process {
                     incarnation: config.registration.incarnation,
                     versions: config.versions,

@@ -7,6 +7,7 @@ mod clock;
 mod drives;
 mod machine;
 mod network;
+mod object_store;
 mod operator;
 mod ports;
 mod starvation;
@@ -31,6 +32,8 @@ pub(crate) use self::machine::{Machine, Process};
 pub(crate) use self::network::address_of;
 pub use self::network::{Cut, Weather};
 use self::network::{Network, Packet};
+use self::object_store::Bucket;
+pub use self::object_store::StoreWeather;
 pub use self::starvation::Starvation;
 pub(crate) use self::streams::Socket;
 use self::streams::Streams;
@@ -66,6 +69,8 @@ pub struct Setup {
     pub largest_frame: usize,
     /// Of the binary that every machine has at first. The cluster begins at the newest.
     pub versions: shoal_base::Versions,
+    /// Whether the brokers are given an object store.
+    pub has_object_store: bool,
 }
 
 impl Setup {
@@ -84,6 +89,7 @@ impl Setup {
             strangers_addresses: 2,
             largest_frame: shoal_node::LARGEST_FRAME,
             versions: shoal_base::Versions::SUPPORTED,
+            has_object_store: false,
         }
     }
 }
@@ -117,6 +123,8 @@ enum Event {
     DialTimeout(Socket),
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
+    /// For that start of the broker.
+    ObjectStore(BrokerId, u64, Box<object_store::Step>),
     Init,
     Inspect,
 }
@@ -131,6 +139,7 @@ pub(crate) struct World {
     pub network: Network,
     pub streams: Streams,
     pub addresses: Addresses,
+    pub bucket: Bucket,
     pub checks: Checks,
     pub tally: Tally,
     pub awaited: Vec<(Cue, TaskId)>,
@@ -154,6 +163,7 @@ impl World {
             network: Network::new(setup.brokers),
             streams: Streams::default(),
             addresses: Addresses::new(setup.brokers),
+            bucket: Bucket::default(),
             checks: Checks::new(setup.brokers),
             tally: Tally::default(),
             awaited: Vec::new(),
@@ -213,6 +223,7 @@ impl World {
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::AddressJob(step) => self.advance_address_job(step),
+                Event::ObjectStore(broker, start, step) => self.take_step_at_store(broker, start, *step),
                 Event::Init => self.run_init(),
                 Event::Inspect => {
                     self.check_trusted_replicas();

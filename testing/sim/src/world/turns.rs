@@ -224,6 +224,7 @@ impl World {
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
+                DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
                 DataOutput::Control(FromData::Ask(request))
                     if (self.machine(broker).loses_request)(&request) => {}
                 DataOutput::Control(mut word) => {

@@ -264,6 +264,7 @@ impl Cursor {
             Some(error) => return Err(error),
         };
         if let Whereabouts::Rack(rack) = &terms.whereabouts
+            && offsets.local_start <= self.offset
             && part.batches.is_empty()
             && part.expecting.is_none()
             && part.preferred_replica.is_none()

@@ -1,0 +1,60 @@
+//! Passes inputs to [tiered storage](shoal_tier), and keeps each log in step with its tier.
+
+use shoal_base::{Now, PartitionId, mark};
+use shoal_metadata::{Partition, Request};
+use shoal_tier::{self as tier, Counts, Done, Shortfall};
+
+use super::Replicas;
+use crate::notice::{Notice, Output};
+use crate::role::Role;
+
+impl Replicas {
+    /// From now on, jobs for the object store are among the outputs.
+    pub fn use_object_store(&mut self) {
+        self.cx.tiering.use_store();
+    }
+
+    pub fn handle_object_store(&mut self, now: Now, done: Done) {
+        self.set_time(now);
+        self.cx.tiering.handle_done(now, &self.cx.store, done);
+    }
+
+    pub fn tiering_counts(&self) -> Counts {
+        self.cx.tiering.counts()
+    }
+
+    /// Tells the log how far it is uploaded. Returns `false` while a log that is to lead must first set records aside.
+    pub(super) fn meet_tier(&mut self, id: PartitionId, partition: &Partition) -> bool {
+        let cx = &mut self.cx;
+        let tier = cx.image.tiers.get(id);
+        let remote = cx.image.is_tiered(id.topic).then(|| tier.unwrap_or_default().offsets());
+        if remote.is_some() != cx.log(id).remote().is_some() {
+            cx.expiries.call_off(id);
+        }
+        if cx.store.set_remote(id, remote) {
+            cx.notices.push_back(Notice::Readable(id));
+        }
+        let shortfall = tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
+        match (shortfall, self.roles.get(&id)) {
+            (Some(shortfall), None) => return shortfall.make_up(&mut cx.store, id),
+            (Some(_), Some(Role::Leader(_))) if !cx.is_reverted => {
+                mark!("replication: a leader has forgotten records that it has uploaded");
+                cx.note_reverted(id);
+            }
+            _ => {}
+        }
+        true
+    }
+
+    pub(super) fn poll_tiering(&mut self, outputs: &mut Vec<Output>) {
+        let cx = &mut self.cx;
+        cx.tiering.poll(cx.now, &cx.image, &mut cx.store, |output| match output {
+            tier::Output::Job(job) => outputs.push(Output::ObjectStore(job)),
+            tier::Output::Ask(request) => outputs.push(Output::Ask(Request::Tiering(request))),
+            tier::Output::Readable(id) => cx.notices.push_back(Notice::Readable(id)),
+        });
+        if cx.tiering.awaits_confirmation() && !cx.expiries.is_time_in_question() {
+            self.confirm_time(self.cx.now);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs the jobs of tiered storage, each on a thread that may wait for the object store as long as that takes.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use shoal_bucket::Bucket;
+use shoal_node::DataInput;
+use shoal_node::tier::{Job, MOST_JOBS, ObjectStore};
+
+use crate::events::Mailbox;
+use crate::mail::DataMail;
+use crate::workers::Workers;
+
+pub struct ObjectStoreLane {
+    store: Store,
+    done: Mailbox<DataMail>,
+    workers: Workers,
+}
+
+#[derive(Clone)]
+struct Store(Bucket);
+
+impl ObjectStoreLane {
+    pub fn new(bucket: Bucket, done: Mailbox<DataMail>) -> Self {
+        Self { store: Store(bucket), done, workers: Workers::new("tier", MOST_JOBS) }
+    }
+
+    pub fn run(&self, job: Job) {
+        let (store, done) = (self.store.clone(), self.done.clone());
+        self.workers.run(move || done.send(DataMail::Input(DataInput::ObjectStore(job.run(&store)))));
+    }
+}
+
+impl ObjectStore for Store {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.put(key, bytes)
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        range.map_or_else(|| self.0.get(key), |range| self.0.get_range(key, range))
+    }
+
+    fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.0.list(folder, after, most)?.into_iter().map(|it| (it.key, it.bytes)).collect())
+    }
+
+    fn delete(&self, keys: &[String]) -> io::Result<()> {
+        self.0.delete(keys)
+    }
+}

@@ -1,0 +1,136 @@
+//! The object store that all brokers share. It errs, delays, loses answers and garbles what it is sent.
+//!
+//! A job that has been handed out runs whether or not its broker still does, as a request on its way would.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Bound, Range};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::BrokerId;
+use shoal_node::DataInput;
+use shoal_node::tier::{Done, Job, ObjectStore};
+
+use super::{Event, World};
+use crate::dice::{Dice, ms, secs};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StoreWeather {
+    /// Added to each job, at most, before it runs and again before it is answered.
+    pub delay: Duration,
+    /// The share of calls that fail. Half of those that change something take effect all the same, at once or later.
+    pub failing: f64,
+    /// The share of uploads that are stored with a byte changed.
+    pub garbling: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Bucket {
+    pub objects: BTreeMap<String, Bytes>,
+    pub weather: StoreWeather,
+    /// These have been given another one, which stays empty.
+    pub misled: Vec<BrokerId>,
+}
+
+pub(super) enum Step {
+    Run(Job),
+    Answer(Done),
+    LatePut(String, Bytes),
+}
+
+/// The store, as one job meets it.
+struct Visit<'a> {
+    objects: RefCell<&'a mut BTreeMap<String, Bytes>>,
+    weather: StoreWeather,
+    dice: RefCell<&'a mut Dice>,
+    late: RefCell<Vec<Step>>,
+    deleted: RefCell<Vec<String>>,
+}
+
+impl Visit<'_> {
+    fn chance(&self, probability: f64) -> bool {
+        self.dice.borrow_mut().chance(probability)
+    }
+
+    fn answer(&self) -> io::Result<()> {
+        if self.chance(self.weather.failing) { Err(io::Error::other("503 Slow Down")) } else { Ok(()) }
+    }
+}
+
+impl ObjectStore for Visit<'_> {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        let (answer, mut bytes) = (self.answer(), Vec::from(bytes));
+        if self.chance(self.weather.garbling) {
+            let at = self.dice.borrow_mut().between(1, bytes.len() as u64) - 1;
+            bytes[at as usize] ^= 1;
+        }
+        if answer.is_ok() || self.chance(0.25) {
+            self.objects.borrow_mut().insert(key.to_owned(), bytes.into());
+        } else if self.chance(0.33) {
+            self.late.borrow_mut().push(Step::LatePut(key.to_owned(), bytes.into()));
+        }
+        answer
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.answer()?;
+        let object = self.objects.borrow().get(key).cloned().ok_or(io::ErrorKind::NotFound)?;
+        match range {
+            Some(range) if range.start >= object.len() as u64 => Err(io::Error::other("416 Range Not Satisfiable")),
+            Some(range) => Ok(object.slice(range.start as usize..object.len().min(range.end as usize))),
+            None => Ok(object),
+        }
+    }
+
+    fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>> {
+        self.answer()?;
+        let (objects, folder) = (self.objects.borrow(), format!("{folder}/"));
+        let later = objects.range::<str, _>((Bound::Excluded(after.max(&folder)), Bound::Unbounded));
+        let within = later.take_while(|(key, _)| key.starts_with(&folder));
+        Ok(within.take(most).map(|(key, bytes)| (key.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn delete(&self, keys: &[String]) -> io::Result<()> {
+        let answer = self.answer();
+        for key in keys.iter().filter(|_| answer.is_ok() || self.chance(0.5)) {
+            self.objects.borrow_mut().remove(key);
+            self.deleted.borrow_mut().push(key.clone());
+        }
+        answer
+    }
+}
+
+impl World {
+    pub(super) fn submit_to_store(&mut self, broker: BrokerId, job: Job) {
+        self.take_step_later(broker, self.machine(broker).starts, Step::Run(job));
+    }
+
+    fn take_step_later(&mut self, broker: BrokerId, start: u64, step: Step) {
+        let longest = if let Step::LatePut(..) = step { secs(8) } else { ms(30) + self.bucket.weather.delay };
+        let wait = ms(1) + self.dice.up_to(longest);
+        self.after(wait, Event::ObjectStore(broker, start, Box::new(step)));
+    }
+
+    pub(super) fn take_step_at_store(&mut self, broker: BrokerId, start: u64, step: Step) {
+        match step {
+            Step::Run(job) => {
+                let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
+                let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
+                let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));
+                let visit = Visit { objects, weather, dice, late: RefCell::default(), deleted: RefCell::default() };
+                let answer = Step::Answer(job.run(&visit));
+                let Visit { late, deleted, .. } = visit;
+                deleted.take().iter().for_each(|key| self.check_deleted_object(key));
+                late.take().into_iter().chain([answer]).for_each(|it| self.take_step_later(broker, start, it));
+                self.tally.add("tier: jobs", 1);
+            }
+            Step::Answer(done) if self.machine(broker).starts == start => {
+                self.tell_data(broker, DataInput::ObjectStore(done))
+            }
+            Step::Answer(_) => {}
+            Step::LatePut(key, bytes) => _ = self.bucket.objects.insert(key, bytes),
+        }
+    }
+}
