@@ -32,7 +32,8 @@ pub enum Answer {
         interval: Duration,
         assignment: Option<Partitions>,
     },
-    Offsets(Committed),
+    /// And the partitions whose offsets an open transaction may yet change.
+    Offsets(Committed, Partitions),
     /// The offsets were deleted, except these, whose topics the group still reads.
     DeletedExcept(Partitions),
     Described(Description),
@@ -67,7 +68,9 @@ impl Answer {
             Self::Joined(joined) => joined.members.iter().map(classic).sum(),
             Self::Synced { assignment, .. } => assignment.len(),
             Self::Beat { assignment, .. } => PARTITION * assignment.as_ref().map_or(0, Partitions::len),
-            Self::Offsets(committed) => committed.values().map(|position| ENTRY + position.note.len()).sum(),
+            Self::Offsets(committed, pending) => {
+committed.values().map(|position| ENTRY + position.note.len()).sum::<usize>() + PARTITION * pending.len()
+}
             Self::Described(description) => match &description.members {
                 Members::Classic { members, .. } => members.iter().map(classic).sum(),
                 Members::Consumer { members, .. } => members.iter().map(consumer).sum(),

@@ -1,15 +1,15 @@
 //! What a group may see and do while it decides something.
 
 use rand::RngExt;
-use rand::rngs::SmallRng;
 use serde::Serialize;
-use shoal_base::{Account, ClusterTime, Moment, Now, earliest, encode};
+use shoal_base::{Account, BrokerId, ClusterTime, Marker, Moment, Now, PartitionId, ProducerEpoch, earliest, encode};
+use shoal_coordinator::Turn;
 use shoal_metadata::Image;
 use shoal_replication::Replicas;
 
+use crate::coordinator::Shared;
 use crate::fence::Fence;
-use crate::limits::Room;
-use crate::record::{Key, Unwritten};
+use crate::record::Key;
 use crate::since::Clock;
 use crate::{Outcome, Ticket};
 
@@ -19,44 +19,46 @@ pub struct World<'a> {
     pub time: ClusterTime,
     /// See [`Replicas::confirmed_time`].
     pub confirmed_time: Option<ClusterTime>,
-    /// Set by a group that has something which has expired since then.
-    pub wants_time_confirmed: bool,
     pub image: &'a Image,
-    /// Grows when a topic is created, grown or deleted, and when an ACL changes.
-    pub topics_version: u64,
-    pub rng: &'a mut SmallRng,
-    pub room: &'a mut Room,
+    pub shared: &'a mut Shared,
 }
 
 impl<'a> World<'a> {
-    pub fn new(
-        now: Now,
-        replicas: &Replicas,
-        image: &'a Image,
-        topics_version: u64,
-        rng: &'a mut SmallRng,
-        room: &'a mut Room,
-    ) -> Self {
+    pub fn new(now: Now, replicas: &'a Replicas, shared: &'a mut Shared) -> Self {
         let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
-        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng, room }
+        Self { now, time, confirmed_time, image: replicas.image(), shared }
     }
 }
 
-/// What the groups of one partition have decided since the last poll.
-#[derive(Default)]
-pub struct Turn {
-    pub records: Unwritten,
-    pub answers: Vec<(Ticket, Outcome)>,
+pub enum Output {
+    Answer(Ticket, Outcome),
+    Notice(TransactionNotice),
+}
+
+impl Output {
+    pub fn answer(&self) -> Option<(Ticket, &Outcome)> {
+        if let Self::Answer(ticket, outcome) = self { Some((*ticket, outcome)) } else { None }
+    }
+}
+
+/// What a partition of our topic has to say to the coordinator of a transaction.
+pub enum TransactionNotice {
+    /// The markers that this broker sent have taken effect, up to this one.
+    Marked { sender: BrokerId, partition: PartitionId, marker: Marker },
+    /// The offsets of this transaction have been pending for long.
+    Overdue { partition: PartitionId, producer: ProducerEpoch, number: u64 },
 }
 
 pub struct Context<'a, 'w> {
     pub world: &'a mut World<'w>,
+    /// Of our topic.
+    pub partition: PartitionId,
     pub group: &'a str,
     pub owner: Account,
     pub clock: Clock,
     /// The bytes by which the group may grow.
     pub room: usize,
-    pub turn: &'a mut Turn,
+    pub turn: &'a mut Turn<Output>,
     /// Of all the offsets that the shard does not have.
     pub fence_of_absent: &'a mut Fence,
     /// When the group next wants a tick. Too early does no harm, so a heartbeat need not move it.
@@ -71,7 +73,12 @@ impl Context<'_, '_> {
     }
 
     pub fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.turn.answers.push((ticket, outcome));
+        self.turn.outputs.push(Output::Answer(ticket, outcome));
+    }
+
+    pub fn ask_about_overdue(&mut self, producer: ProducerEpoch, number: u64) {
+        let notice = TransactionNotice::Overdue { partition: self.partition, producer, number };
+        self.turn.outputs.push(Output::Notice(notice));
     }
 
     pub fn save(&mut self, key: Key<'_>, value: &impl Serialize) {
@@ -89,12 +96,12 @@ impl Context<'_, '_> {
     }
 
     pub fn new_member_id(&mut self, prefix: &str) -> String {
-        let unique = uuid::Builder::from_random_bytes(self.world.rng.random()).into_uuid();
+        let unique = uuid::Builder::from_random_bytes(self.world.shared.rng.random()).into_uuid();
         format!("{prefix:.100}-{unique}")
     }
 
     fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
-        self.reshaped |= !matches!(key, Key::Offset(_));
-        self.turn.records.push(self.world.time.unix_ms, self.group, key, value);
+        self.reshaped |= !matches!(key, Key::Offset(_) | Key::Pending(..));
+        self.turn.records.push(self.world.time.unix_ms, &(self.group, key), value);
     }
 }

@@ -13,6 +13,7 @@ use crate::context::{Context, World};
 use crate::fence::Fence;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
+use crate::pending::{self, Pending, TransactionKey};
 use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
@@ -39,6 +40,7 @@ pub struct Group {
     classic: Classic,
     consumer: Consumer,
     offsets: Offsets,
+    pending: Pending,
     silences: Silences,
     member_bytes: usize,
     pub alarm: Option<Moment>,
@@ -51,12 +53,12 @@ impl Group {
     }
 
     pub fn exists(&self) -> bool {
-        self.standing.is_some() || !self.offsets.is_empty()
+        self.standing.is_some() || !self.offsets.is_empty() || !self.pending.is_empty()
     }
 
     /// Roughly what it takes in memory.
     pub fn bytes(&self) -> usize {
-        if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() }
+        if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() + self.pending.bytes() }
     }
 
     /// `None` if the question may be decided at once, as any may that will change no offset.
@@ -113,18 +115,25 @@ impl Group {
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
             Question::Commit(caller, positions) => {
-                self.check_committer(cx, &caller, &positions.keys().copied().collect())?;
+                let partitions = positions.keys().copied().collect();
+                self.check_committer(cx, &caller, &partitions)?;
                 let is_member = caller.epoch.is_some();
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
                 }
-                self.offsets.commit(cx, sender, is_member, positions).map(|()| Answer::Done)
+                self.offsets.commit(cx, sender, is_member, positions)?;
+                self.pending.drop_if(cx, |_, id| partitions.contains(&id));
+                Ok(Answer::Done)
+            }
+            Question::CommitInTransaction(caller, positions, producer, number) => {
+                self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
+                self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
                     self.consumer.check_reader(&caller)?;
                 }
-                Ok(Answer::Offsets(self.offsets.read(wanted.as_ref())))
+                Ok(Answer::Offsets(self.offsets.read(wanted.as_ref()), self.pending.partitions()))
             }
             _ if !self.exists() => Err(Refusal::UnknownGroup),
             Question::DeleteOffsets(partitions) => self.delete_offsets(cx, sender, partitions),
@@ -142,8 +151,23 @@ impl Group {
     pub fn tick(&mut self, cx: &mut Context) {
         self.classic.tick(cx);
         self.consumer.tick(cx);
+        self.pending.tick(cx);
         self.forget_ended_silences(cx);
         self.silences.note(cx, self.classic.sessions().chain(self.consumer.sessions()));
+    }
+
+    /// Those in which it has pending offsets.
+    pub fn transactions(&self) -> BTreeSet<TransactionKey> {
+        self.pending.transactions()
+    }
+
+    /// The pending records go last, so that the marker finishes the job when it comes again after a crash.
+    pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
+        if commits {
+            self.pending.drop_superseded_by(cx, ended);
+            self.offsets.commit_pending(cx, self.pending.positions_of(ended));
+        }
+        self.pending.drop_if(cx, |transaction, _| transaction == ended);
     }
 
     fn forget_ended_silences(&mut self, cx: &mut Context) {
@@ -167,8 +191,9 @@ impl Group {
             is_any_spared |= seems_expired && !is_expired;
             is_expired || image.topic(id.topic).is_none()
         });
-        cx.world.wants_time_confirmed |= is_any_spared;
-        if self.offsets.is_empty() && !self.has_members() && !self.classic.expects_newcomers() {
+        cx.world.shared.wants_time_confirmed |= is_any_spared;
+        let has_offsets = !self.offsets.is_empty() || !self.pending.is_empty();
+        if !has_offsets && !self.has_members() && !self.classic.expects_newcomers() {
             self.delete(cx);
         }
     }
@@ -215,6 +240,11 @@ impl Group {
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
                 self.offsets.restore(id, entry, fence);
             }
+            Key::Pending(transaction, id) => {
+                let entry: Option<pending::Entry> = read(value)?;
+                self.restore_owner(entry.as_ref().map(|entry| entry.owner));
+                self.pending.set(transaction, id, entry);
+            }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
             Key::Consumer => self.consumer.restore(read(value)?),
@@ -235,6 +265,9 @@ impl Group {
     pub fn resume(&mut self, cx: &mut Context) {
         self.classic.resume(cx);
         self.consumer.resume(cx);
+        if !self.pending.is_empty() {
+ self.pending.resume(cx);
+}
         self.silences.resume(cx, self.classic.sessions().chain(self.consumer.sessions()));
         self.forget_ended_silences(cx);
         cx.reshaped = true;
@@ -281,6 +314,18 @@ impl Group {
         }
     }
 
+    /// A producer that does not name a member is fenced only by its transactional id (before KIP-447). One that does may
+    /// commit amid a rebalance, since whoever gets the partition waits for the transaction.
+    fn check_transactional_committer(&mut self, cx: &mut Context, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
+        match self.check_committer(cx, caller, partitions) {
+            _ if caller.epoch.is_none() && caller.member.is_empty() && caller.instance.is_none() => Ok(()),
+            Err(Refusal::Rebalancing) => Ok(()),
+            Err(Refusal::UnknownMember) if !self.exists() => Err(Refusal::WrongGeneration),
+            Err(Refusal::StaleEpoch) => Err(Refusal::WrongGeneration),
+            checked => checked,
+        }
+    }
+
     /// `None` if there are members of which it is not known what they read.
     fn used_and_unused(
         &mut self,
@@ -298,11 +343,13 @@ impl Group {
         let (kept, doomed) = self.used_and_unused(cx.world.image, &partitions).ok_or(Refusal::NotEmpty)?;
         *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
         self.offsets.delete_if(cx, |id, _| doomed.contains(&id));
+        self.pending.drop_if(cx, |_, id| doomed.contains(&id));
         Ok(Answer::DeletedExcept(kept))
     }
 
     fn delete(&mut self, cx: &mut Context) {
         self.offsets.delete_if(cx, |_, _| true);
+        self.pending.drop_if(cx, |_, _| true);
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }

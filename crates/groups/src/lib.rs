@@ -1,12 +1,8 @@
 //! Consumer groups: who is in them, who reads which partition, and how far they have read.
 //!
 //! A group belongs to one partition of the internal topic [`TOPIC`], and is coordinated by that partition's
-//! leader. Its offsets and members are that partition's records, so they are as durable as any record and
-//! fail over with it.
-//!
-//! One rule keeps every answer true. A [`Question`] is decided at once, from memory, but its [`Answer`] is
-//! held until all that was written before it is committed and the in-sync set has shown, since the question,
-//! that we still lead. If either fails, the memory is thrown away and read again from the log.
+//! leader. A [`Question`] is decided at once, from memory, and `shoal-coordinator` holds its [`Answer`] until it is
+//! known to be true.
 //!
 //! This crate knows nothing of Kafka's request formats or versions.
 
@@ -20,9 +16,10 @@ mod epoch;
 mod fence;
 mod fenced;
 mod group;
-mod held;
+mod hosted;
 mod limits;
 mod offsets;
+mod pending;
 mod question;
 mod record;
 mod shard;
@@ -35,8 +32,10 @@ pub use answer::{
     State, Summary,
 };
 pub use consumer::Assignor;
+pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use fence::{Doubt, Sender, Tick};
 pub use limits::LONGEST_NOTE;
-pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Ticket};
-pub use topic::{PARTITIONS, TOPIC, creation, home_of};
+pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync};
+pub use shoal_coordinator::{PARTITIONS, Ticket};
+pub use topic::{TOPIC, creation, home_of};

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::fence::Fence;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -83,11 +83,24 @@ impl Offsets {
                 Some(old) => old.fence.after_commit(sender, is_member),
                 None => cx.fence_of_absent.after_first_commit(sender, is_member),
             };
-            let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
-            cx.save(Key::Offset(id), &entry);
-            self.set(id, Some(entry));
+            self.save(cx, id, position, fence);
         }
         Ok(())
+    }
+
+    /// Those of a transaction, which had room while they were pending. They fence every plain commit that is on its way.
+    pub fn commit_pending(&mut self, cx: &mut Context, positions: Committed) {
+        let now = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
+        for (id, position) in positions {
+            let fence = self.entries.get(&id).map_or(now, |old| old.fence.along_with(now));
+            self.save(cx, id, position, fence);
+        }
+    }
+
+    fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
+        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
+        cx.save(Key::Offset(id), &entry);
+        self.set(id, Some(entry));
     }
 
     pub fn commit_times(&self) -> impl Iterator<Item = Since> {
@@ -124,7 +137,7 @@ impl Offsets {
     }
 }
 
-fn weight(position: &Position) -> usize {
+pub fn weight(position: &Position) -> usize {
     96 + position.note.len()
 }
 

@@ -5,14 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Offset, PartitionId};
+use shoal_base::{Account, Offset, PartitionId, ProducerEpoch};
 use shoal_metadata::Caller as User;
 
-use crate::{Assignor, Sender};
-
-/// The asker's own name for a question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
+use crate::{Assignor, Sender, Ticket};
 
 pub type Partitions = BTreeSet<PartitionId>;
 
@@ -44,6 +40,8 @@ pub enum Question {
     Beat(Beat),
 
     Commit(Caller, BTreeMap<PartitionId, Position>),
+    /// In the producer's transaction of this number, whose coordinator has permitted it.
+    CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, ProducerEpoch, u64),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
@@ -54,7 +52,7 @@ pub enum Question {
 impl Question {
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
-        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..))
+        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::CommitInTransaction(..))
     }
 }
 

@@ -4,26 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Account, Batch, Moment, Threshold, decode, earliest, encode, threshold};
+use shoal_base::{Account, BrokerId, Marker, Moment, PartitionId, Threshold, decode, earliest, encode, threshold};
+use shoal_coordinator::{Turn, read_key};
 use shoal_metadata::Image;
-use shoal_records::Records;
 
-use crate::context::{Context, Turn, World};
+use crate::context::{Context, Output, World};
 use crate::fence::Fence;
 use crate::group::Group;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
-use crate::record::{Key, read_key};
+use crate::pending::TransactionKey;
+use crate::record::Key;
 use crate::since::{Clock, Since};
-use crate::{Answer, Asked, Doubt, Tick, Ticket};
+use crate::{Answer, Asked, Doubt, Tick, Ticket, TransactionNotice};
 
 /// Time enough for the controller to confirm our settings.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Threshold<Duration> =
     threshold!("groups: time between sweeps", Duration::from_secs(600), Duration::from_secs(1));
 
-#[derive(Default)]
 pub struct Shard {
+    partition: PartitionId,
     groups: BTreeMap<Arc<str>, Group>,
+    /// The groups in which each transaction has offsets.
+    pending: BTreeMap<TransactionKey, BTreeSet<Arc<str>>>,
     alarms: BTreeSet<(Moment, Arc<str>)>,
     /// `None` while there is no group.
     next_sweep: Option<Moment>,
@@ -35,25 +38,19 @@ pub struct Shard {
     bytes: usize,
     /// Of all the offsets that it does not have, since any of them may have been deleted.
     fence_of_absent: Fence,
-    pub turn: Turn,
+    pub turn: Turn<Output>,
 }
 
 impl Shard {
     /// One whose log is read from then on.
-    pub fn new(now: Tick) -> Self {
-        Self { fence_of_absent: Fence::against_all(now, Tick::default()), ..Self::default() }
+    pub fn new(partition: PartitionId, now: Tick) -> Self {
+        Self { partition, groups: BTreeMap::new(), pending: BTreeMap::new(), alarms: BTreeSet::new(), next_sweep: None, sweeps_again: false, clock: Clock::default(), saved_time: None, bytes: 0, fence_of_absent: Fence::against_all(now, Tick::default()), turn: Turn::default() }
     }
 
-    /// Fails on a record that this version cannot read. Skipping it could bring back an older offset.
-    pub fn restore(&mut self, batch: &Batch, fence: Fence) -> Option<()> {
-        let mut records = Records::of(batch).ok()?;
-        while let Some(record) = records.next_record().ok()? {
-            let (name, key) = read_key(record.key?)?;
-            if let Key::Clock = key {
-                self.saved_time = Some(decode(record.value?).ok()?);
-                continue;
-            }
-            self.groups.entry(name.into()).or_default().restore(key, record.value, fence).ok()?;
+    pub fn restore(&mut self, key: &[u8], value: Option<&[u8]>, fence: Fence) -> Option<()> {
+        match read_key::<(&str, Key)>(key)? {
+            (_, Key::Clock) => self.saved_time = Some(decode(value?).ok()?),
+            (name, key) => self.groups.entry(name.into()).or_default().restore(key, value, fence).ok()?,
         }
         Some(())
     }
@@ -62,7 +59,7 @@ impl Shard {
         let readings = self.groups.values().flat_map(Group::times).chain(self.saved_time);
         self.clock = Clock::going_on_from(readings.map(Since::ms).max().unwrap_or(0), world.time);
         self.bytes = self.groups.values().map(Group::bytes).sum();
-        self.groups.values().for_each(|group| world.room.change(group.owner, 0, group.bytes()));
+        self.groups.values().for_each(|group| world.shared.room.change(group.owner, 0, group.bytes()));
         self.visit_all(world, Group::resume);
     }
 
@@ -74,20 +71,20 @@ impl Shard {
     /// Returns the size of the answers and records that this made.
     pub fn handle(&mut self, world: &mut World, asked: Asked<impl AsRef<str>>) -> usize {
         let Asked { ticket, account, sender, group, question } = asked;
-        let (answers, written) = (self.turn.answers.len(), self.turn.records.bytes());
+        let (answers, written) = (self.turn.outputs.len(), self.turn.records.bytes());
         let user = Some(account).filter(|_| question.founds_groups());
         self.visit(world, group.as_ref(), user, |group, cx| group.handle(cx, ticket, sender, question));
-        let new_answers = self.turn.answers[answers..].iter().flat_map(|(_, outcome)| outcome);
+        let new_answers = self.turn.outputs[answers..].iter().filter_map(Output::answer).flat_map(|(_, outcome)| outcome);
         new_answers.map(Answer::bytes).sum::<usize>() + self.turn.records.bytes() - written
     }
 
     /// Returns the size of the answer.
-    pub fn list(&mut self, index: u32, ticket: Ticket) -> usize {
+    pub fn list(&mut self, ticket: Ticket) -> usize {
         let groups = self.groups.iter().filter(|(_, group)| group.exists());
         let listed =
-            Answer::Listed(index, groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
+            Answer::Listed(self.partition.index, groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
         let bytes = listed.bytes();
-        self.turn.answers.push((ticket, Ok(listed)));
+        self.turn.outputs.push(Output::Answer(ticket, Ok(listed)));
         bytes
     }
 
@@ -112,7 +109,7 @@ impl Shard {
         if self.next_sweep.take_if(|at| *at <= now).is_some() {
             self.visit_all(world, Group::sweep);
             self.save_clock(world);
-            self.sweeps_again = world.wants_time_confirmed && !self.sweeps_again;
+            self.sweeps_again = world.shared.wants_time_confirmed && !self.sweeps_again;
             if self.sweeps_again {
                 self.next_sweep = earliest([self.next_sweep, Some(now + SWEEP_AGAIN_AFTER)]);
             }
@@ -123,8 +120,7 @@ impl Shard {
         if self.groups.values().any(Group::is_ageing) {
             self.turn.records.push(
                 world.time.unix_ms,
-                "",
-                Key::Clock,
+                &("", Key::Clock),
                 Some(&encode(&self.clock.at(world.time))),
             );
         }
@@ -134,10 +130,28 @@ impl Shard {
         earliest([self.alarms.first().map(|&(at, _)| at), self.next_sweep])
     }
 
-    /// Every question that has not left the shard with its answer.
-    pub fn unanswered(&self) -> impl Iterator<Item = Ticket> {
-        let decided = self.turn.answers.iter().map(|&(ticket, _)| ticket);
-        decided.chain(self.groups.values().flat_map(Group::waiting))
+    /// The questions that its groups keep, to answer later.
+    pub fn waiting(&self) -> impl Iterator<Item = Ticket> {
+        self.groups.values().flat_map(Group::waiting)
+    }
+
+    /// A transaction whose own marker is not among these, though a later one is, has not committed here.
+    pub fn mark(&mut self, world: &mut World, sender: BrokerId, markers: &[Marker]) {
+        for marker in markers {
+            let producer = marker.producer.id;
+            let ended = self.pending.range((producer, 0)..=(producer, marker.number));
+            for number in Vec::from_iter(ended.map(|(&(_, number), _)| number)) {
+                self.end_transaction(world, producer, number, marker.commits && number == marker.number);
+            }
+        }
+        let marked = |&marker| TransactionNotice::Marked { sender, partition: self.partition, marker };
+        self.turn.outputs.extend(markers.last().map(marked).map(Output::Notice));
+    }
+
+    pub fn end_transaction(&mut self, world: &mut World, producer: i64, number: u64, commits: bool) {
+        for name in self.pending.get(&(producer, number)).cloned().unwrap_or_default() {
+            self.visit(world, &name, None, |group, cx| group.end_transaction(cx, (producer, number), commits));
+        }
     }
 
     fn visit_all(&mut self, world: &mut World, act: fn(&mut Group, &mut Context)) {
@@ -157,16 +171,17 @@ impl Shard {
     ) {
         let name = self.groups.get_key_value(name).map_or_else(|| name.into(), |(name, _)| name.clone());
         let group = self.groups.entry(name.clone()).or_default();
-        let bytes = group.bytes();
+        let (bytes, transactions) = (group.bytes(), group.transactions());
         if let Some(user) = user.filter(|&user| group.owner == Account::UNBOUND && user != group.owner) {
-            world.room.change(std::mem::replace(&mut group.owner, user), bytes, 0);
-            world.room.change(user, 0, bytes);
+            world.shared.room.change(std::mem::replace(&mut group.owner, user), bytes, 0);
+            world.shared.room.change(user, 0, bytes);
         }
         let owner = group.owner;
-        let shared = SHARD_BYTES.saturating_sub(self.bytes).min(world.room.room(owner));
-        let room = shared.max(world.room.reserved(owner)).min(GROUP_BYTES.saturating_sub(bytes));
+        let shared = SHARD_BYTES.saturating_sub(self.bytes).min(world.shared.room.room(owner));
+        let room = shared.max(world.shared.room.reserved(owner)).min(GROUP_BYTES.saturating_sub(bytes));
         let mut cx = Context {
             world,
+            partition: self.partition,
             group: &name,
             owner,
             clock: self.clock,
@@ -181,7 +196,16 @@ impl Shard {
             group.take_stock(&mut cx);
         }
         self.bytes = self.bytes + group.bytes() - bytes;
-        cx.world.room.change(owner, bytes, group.bytes());
+        cx.world.shared.room.change(owner, bytes, group.bytes());
+        let still_open = group.transactions();
+        for ended in transactions.difference(&still_open) {
+            if self.pending.get_mut(ended).is_some_and(|groups| groups.remove(&name) && groups.is_empty()) {
+                self.pending.remove(ended);
+            }
+        }
+        for transaction in still_open {
+            self.pending.entry(transaction).or_default().insert(name.clone());
+        }
 
         let alarm = cx.alarm.filter(|_| !group.is_blank());
         if alarm != group.alarm {

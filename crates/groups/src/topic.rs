@@ -1,26 +1,15 @@
-//! The internal topic, and which of its partitions a group belongs to.
+//! The internal topic of groups.
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Admin, Image, NewPartitions, Topic};
+use shoal_metadata::{Admin, Image, Topic};
 
 pub const TOPIC: &str = Topic::OF_GROUPS;
-/// For good: another number would part groups from their records.
-pub const PARTITIONS: u32 = 50;
 
-/// What to ask of the controller when a group is first used.
 pub fn creation() -> Admin {
-    // The open segment is never compacted, so its size bounds what a new coordinator reads in vain.
-    let config = [("cleanup.policy", "compact"), ("segment.bytes", "8388608")];
-    Admin::CreateTopic {
-        name: TOPIC.to_owned(),
-        partitions: NewPartitions::Placed { count: Some(PARTITIONS), copies: None },
-        config: config.map(|(key, value)| (key.to_owned(), value.to_owned())).into(),
-    }
+    shoal_coordinator::creation(TOPIC)
 }
 
-/// `None` until the topic exists. It is the partition that Kafka would pick, which runbooks work out by hand.
+/// `None` until the topic exists.
 pub fn home_of(image: &Image, group: &str) -> Option<PartitionId> {
-    let hash = group.encode_utf16().fold(0i32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into()));
-    let index = hash.checked_abs().unwrap_or(0) as u32 % PARTITIONS;
-    Some(PartitionId { topic: image.topic_named(TOPIC)?.id, index })
+    shoal_coordinator::home_of(image, TOPIC, group)
 }

@@ -9,6 +9,7 @@ pub mod late_requests;
 mod list;
 pub mod read_barrier;
 pub mod replicas;
+pub mod transactions;
 mod verdict;
 pub mod voters;
 pub mod waivers;

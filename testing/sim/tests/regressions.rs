@@ -443,7 +443,7 @@ fn a_request_to_return_from_before_a_fence_admits_no_broker_that_has_lost_its_ad
 /// The check took a thread for spinning that read a long log in small pieces.
 #[test]
 fn a_coordinator_may_take_thousands_of_turns_to_load() {
-    let lowered = [("groups: bytes loaded in a poll", 1)].into();
+    let lowered = [("coordinator: bytes loaded in a poll", 1)].into();
     script(Setup { lowered, storage: Limits::default(), ..Setup::of(3) }, async |sim| {
         let bookmark = Bookmark { group: "g".into(), partition: sim.create_partition("t", &[A]).await };
         let coordinator = sim.coordinator(&bookmark).await;

@@ -30,7 +30,7 @@ impl Consumer {
             }
             Step::Leave | Step::StepOut => return self.leave(cx, &beat),
         };
-        if changed || self.assigned_at != Some(cx.world.topics_version) {
+        if changed || self.assigned_at != Some(cx.world.shared.topics_version) {
             self.assign(cx);
         }
         let member = self.members.get_mut(&beat.member).expect("it was found or admitted");

@@ -177,7 +177,7 @@ impl Consumer {
     /// Makes the targets anew, and starts an epoch if any differs.
     fn assign(&mut self, cx: &mut Context) {
         let image = cx.world.image;
-        self.assigned_at = self.update_patterns(image).then_some(cx.world.topics_version);
+        self.assigned_at = self.update_patterns(image).then_some(cx.world.shared.topics_version);
         // By lasting name, so that a static member's restart does not move its range.
         let mut members = Vec::from_iter(&self.members);
         members.sort_by_key(|&(id, member)| member.profile.instance.as_ref().unwrap_or(id));

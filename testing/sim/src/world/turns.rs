@@ -24,7 +24,7 @@ const OVERSLEEPING: f64 = 0.05;
 /// Turns in a row that had no work and yet asked for another at once.
 const MOST_IDLE_TURNS: u32 = 1000;
 /// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
-const LOADS_A_PIECE: &str = "groups: loading takes several polls";
+const LOADS_A_PIECE: &str = "coordinator: loading takes several polls";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Plane {

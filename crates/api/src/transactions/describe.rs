@@ -1,0 +1,122 @@
+//! DescribeTransactions and ListTransactions. Clients ask every broker for the list.
+
+use std::collections::BTreeSet;
+
+use shoal_kafka_codec::messages::describe_transactions_response::{self as described, TopicData};
+use shoal_kafka_codec::messages::list_transactions_response as listed;
+use shoal_kafka_codec::messages::*;
+use shoal_kafka_codec::{ErrorCode, StrBytes};
+use shoal_metadata::{Image, Operation, ResourceKind};
+use shoal_status::UNLISTED_TAG;
+use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
+
+use super::Transactions;
+use crate::failure::{Failure, Outcome};
+use crate::handler::{Call, Handler};
+use crate::security::Rights;
+use crate::{Api, topics};
+
+/// Kafka's, of which no transaction here is ever in the last two.
+const STATES: [&str; 8] = ["Empty", "Ongoing", "PrepareCommit", "PrepareAbort", "CompleteCommit", "CompleteAbort", "Dead", "PrepareEpochFence"];
+
+fn name_of(phase: Phase) -> &'static str {
+    STATES[phase as usize]
+}
+
+impl Handler for DescribeTransactionsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Call { now, replicas, to } = call;
+        let (mut ids, mut seen) = (self.transactional_ids, BTreeSet::new());
+        ids.retain(|id| seen.insert(id.clone()));
+        let (asked, rights, viewer) = (ids.clone(), to.rights.clone(), to.rights.clone());
+        let Transactions { coordinator, inquiries } = &mut api.transactions;
+        inquiries.begin(
+            to,
+            |parts| {
+                for id in &asked {
+                    match rights.on_transactional_id(replicas.image(), Operation::Describe, id) {
+                        Err(error) => parts.refuse(error.into()),
+                        Ok(()) if parts.is_busy() => parts.refuse(ErrorCode::CoordinatorLoadInProgress.into()),
+                        Ok(()) => {
+                            parts.charge(coordinator.bytes_of(replicas.image(), id));
+                            let (ticket, account, question) = (parts.ticket(), rights.account(), Question::Describe);
+                            coordinator.ask(now, replicas, Asked { ticket, account, connected: now.at, transactional_id: id, question });
+                        }
+                    }
+                }
+            },
+            move |image, answers, to, connections| {
+                let states = ids.into_iter().zip(answers).map(|(id, answer)| describe(image, &viewer, answer).with_transactional_id(id));
+                connections.respond(to, &DescribeTransactionsResponse::default().with_transaction_states(states.collect()));
+            },
+        );
+    }
+}
+
+fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> described::TransactionState {
+    let state = described::TransactionState::default().with_error_code(answer.code());
+    let Ok(Answer::Described(Description { summary, timeout, partitions })) = answer else { return state };
+    let seen = topics::by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
+    let topics = seen.map(|(topic, indexes)| TopicData::default().with_topic(topics::name_of(topic)).with_partitions(indexes));
+    state
+        .with_transaction_state(name_of(summary.phase).into())
+        .with_transaction_timeout_ms(timeout.as_millis() as i32)
+        .with_transaction_start_time_ms(summary.began_unix_ms.unwrap_or(-1))
+        .with_producer_id(summary.producer.id.into())
+        .with_producer_epoch(summary.producer.epoch)
+        .with_topics(topics.collect())
+}
+
+impl Handler for ListTransactionsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Call { now, replicas, to } = call;
+        let unix_ms = replicas.timekeeper().time(now).unix_ms;
+        let Transactions { coordinator, inquiries } = &mut api.transactions;
+        inquiries.begin(
+            to,
+            |parts| match parts.is_busy() {
+                true => parts.refuse(ErrorCode::CoordinatorLoadInProgress.into()),
+                false => {
+                    let bytes = coordinator.list(replicas, || parts.ticket());
+                    parts.charge(bytes);
+                }
+            },
+            move |image, answers, to, connections| {
+                let response = list(image, &to.rights, &self, unix_ms, answers);
+                connections.respond(to, &response);
+            },
+        );
+    }
+}
+
+fn list(image: &Image, rights: &Rights, request: &ListTransactionsRequest, unix_ms: i64, answers: Vec<Result<Answer, Failure>>) -> ListTransactionsResponse {
+    let states = BTreeSet::from_iter(request.state_filters.iter().map(StrBytes::as_str));
+    let producers = BTreeSet::from_iter(request.producer_id_filters.iter().map(|id| id.0));
+    let is_wanted = |(id, summary): &(String, Summary)| {
+        (states.is_empty() || states.contains(name_of(summary.phase)))
+            && (producers.is_empty() || producers.contains(&summary.producer.id))
+            && (request.duration_filter < 0 || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
+            && rights.may(image, Operation::Describe, ResourceKind::TransactionalId, id)
+    };
+    let (mut all, mut unlisted) = (Vec::new(), (1_u64 << shoal_coordinator::PARTITIONS) - 1);
+    for answer in answers {
+        // Part of a list would pass for the whole. This is the error on which tools ask again.
+        let Ok(Answer::Listed(index, listed)) = answer else {
+            return ListTransactionsResponse::default().with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
+        };
+        unlisted &= !(1 << index);
+        all.extend(listed.into_iter().filter(is_wanted).map(|(id, summary)| {
+            listed::TransactionState::default()
+                .with_transactional_id(TransactionalId(id.into()))
+                .with_producer_id(summary.producer.id.into())
+                .with_transaction_state(name_of(summary.phase).into())
+        }));
+    }
+    let unlisted = if image.topic_named(shoal_transactions::TOPIC).is_some() { unlisted } else { 0 };
+    let tag = request.unknown_tagged_fields.get(&UNLISTED_TAG).map(|_| (UNLISTED_TAG, unlisted.to_be_bytes().to_vec().into()));
+    let unknown = states.into_iter().filter(|state| !STATES.contains(state));
+    ListTransactionsResponse::default()
+        .with_transaction_states(all)
+        .with_unknown_state_filters(unknown.map(|state| state.to_owned().into()).collect())
+        .with_unknown_tagged_fields(tag.into_iter().collect())
+}

@@ -1,0 +1,116 @@
+//! Transactions. Each handler puts its request to the coordinator as a question, and words the answer.
+
+mod describe;
+mod offsets;
+mod producing;
+
+use shoal_base::{Moment, Now, ProducerEpoch, earliest};
+use shoal_kafka_codec::messages::ProducerId;
+use shoal_kafka_codec::{Encodable, ErrorCode};
+use shoal_metadata::Image;
+use shoal_replication::Replicas;
+use shoal_transactions::{Answer, Asked, Coordinator, Question, Refusal};
+
+use crate::connections::Connections;
+use crate::failure::Failure;
+use crate::handler::Call;
+use crate::inquiries::Inquiries;
+use crate::{Api, ConnectionId};
+
+pub(crate) use offsets::{OffsetPermits, offsets_committed};
+pub(crate) use producing::added;
+
+/// No client sees this error. Its connection is closed instead, so that it asks again over a new one.
+const LEFT_CONNECTION: ErrorCode = ErrorCode::NetworkException;
+
+#[derive(Default)]
+pub(crate) struct Transactions {
+    pub coordinator: Coordinator,
+    pub inquiries: Inquiries<Answer>,
+}
+
+impl Transactions {
+    /// See [`Inquiries::answer_at_once`].
+    pub fn answer_at_once(&mut self, connection: ConnectionId, image: &Image, connections: &mut Connections) {
+        self.take_answers();
+        self.inquiries.answer_at_once(connection, image, connections);
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.coordinator.poll(now, replicas);
+        self.take_answers();
+        self.inquiries.poll(replicas.image(), connections);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.coordinator.deadline(), self.inquiries.deadline()])
+    }
+
+    fn take_answers(&mut self) {
+        while let Some((ticket, outcome)) = self.coordinator.next_answer() {
+            self.inquiries.handle_answer(ticket, outcome.map_err(Failure::from));
+        }
+    }
+}
+
+impl Api {
+    /// For a producer's question. The response is made from an error's code, or from zero and what the producer is to go on as.
+    /// Versions before `says_fenced_since` have another word for being fenced.
+    fn ask_for_producer<R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        transactional_id: &str,
+        question: Question,
+        says_fenced_since: i16,
+        response: impl FnOnce(i16, ProducerEpoch) -> R + Send + 'static,
+    ) {
+        let Call { now, replicas, to } = call;
+        let account = to.rights.account();
+        let connected = self.connections.fence(to.connection).map_or(now.at, |fence| fence.opened.at);
+        let Transactions { coordinator, inquiries } = &mut self.transactions;
+        inquiries.begin(
+            to,
+            |parts| {
+                let asked = Asked { ticket: parts.ticket(), account, connected, transactional_id, question };
+                coordinator.ask(now, replicas, asked);
+            },
+            move |_, mut answers, to, connections| {
+                let (code, producer) = match answers.remove(0).map_err(|failure| failure.code) {
+                    Ok(Answer::Producer(producer)) => (0, producer),
+                    Ok(other) => unreachable!("a producer is told {other:?}"),
+                    Err(LEFT_CONNECTION) => return connections.close(to, "its producer has gone on over a newer connection"),
+                    Err(ErrorCode::ProducerFenced) if to.header.version < says_fenced_since => {
+                        (ErrorCode::InvalidProducerEpoch.code(), NO_PRODUCER)
+                    }
+                    Err(error) => (error.code(), NO_PRODUCER),
+                };
+                connections.respond(to, &response(code, producer));
+            },
+        );
+    }
+}
+
+const NO_PRODUCER: ProducerEpoch = ProducerEpoch { id: -1, epoch: -1 };
+
+fn producer(id: ProducerId, epoch: i16) -> ProducerEpoch {
+    ProducerEpoch { id: id.0, epoch }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::NotCoordinator => ErrorCode::NotCoordinator,
+            Refusal::Loading => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::MarkersUnderWay => ErrorCode::ConcurrentTransactions,
+            Refusal::InvalidId => ErrorCode::InvalidRequest,
+            Refusal::InvalidTimeout => ErrorCode::InvalidTransactionTimeout,
+            Refusal::UnknownId => ErrorCode::TransactionalIdNotFound,
+            Refusal::UnknownProducer => ErrorCode::InvalidProducerIdMapping,
+            Refusal::Fenced => ErrorCode::ProducerFenced,
+            Refusal::NotOpen => ErrorCode::InvalidTxnState,
+            Refusal::Full => ErrorCode::PolicyViolation,
+            Refusal::LeftConnection => LEFT_CONNECTION,
+        };
+        Self::new(code, refusal.to_string())
+    }
+}

@@ -1,0 +1,191 @@
+//! TxnOffsetCommit, and all else that passes between the coordinators of groups and those of transactions.
+//!
+//! A partition of the groups' topic takes part in a transaction as any other does. It asks for a permit before it keeps
+//! offsets, is sent a marker, and asks about what is overdue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, TransactionMessage, mark};
+use shoal_groups::{Caller, Committed, Question, TransactionNotice};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
+use shoal_kafka_codec::messages::txn_offset_commit_response::{TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic};
+use shoal_kafka_codec::messages::{GroupId, TxnOffsetCommitRequest, TxnOffsetCommitResponse};
+use shoal_metadata::Operation;
+use shoal_replication::Replicas;
+
+use super::producer;
+use crate::Api;
+use crate::connections::Responder;
+use crate::failure::Outcome;
+use crate::groups::{caller, partition_code, position};
+use crate::handler::{Call, Handler};
+
+/// From this version on, the request adds the group to the transaction (KIP-890).
+const ADDS_SINCE: i16 = 5;
+const KNOWS_ABORTABLE_SINCE: i16 = 4;
+/// Then the question or its answer is taken for lost, and the client is told to ask again.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// Every client sends the request again on this, to the same broker.
+const ASK_AGAIN: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
+
+/// The questions that await a transaction's coordinator.
+pub(crate) struct OffsetPermits {
+    /// It begins at a random place, since an answer may be meant for an earlier run.
+    serial: u64,
+    asked: BTreeMap<u64, Asked>,
+}
+
+struct Asked {
+    until: Moment,
+    producer: ProducerEpoch,
+    purpose: Purpose,
+}
+
+enum Purpose {
+    Commit(Box<Commit>),
+    Overdue { number: u64 },
+}
+
+struct Commit {
+    to: Responder,
+    group: GroupId,
+    caller: Caller,
+    positions: Committed,
+    named: Named,
+    /// A permit is void unless the group's partition still has this leader epoch, and no marker of its number has come.
+    epoch: LeaderEpoch,
+    marked: u64,
+}
+
+/// The partitions of a request, and what is wrong with each by itself.
+struct Named {
+    topics: Vec<TxnOffsetCommitRequestTopic>,
+    errors: Vec<Option<ErrorCode>>,
+}
+
+impl Named {
+    fn response(self, code: i16) -> TxnOffsetCommitResponse {
+        offsets_committed(&self.topics, self.errors.into_iter().map(|error| partition_code(code, error)))
+    }
+}
+
+/// With a code for each partition.
+pub(crate) fn offsets_committed(named: &[TxnOffsetCommitRequestTopic], mut codes: impl Iterator<Item = i16>) -> TxnOffsetCommitResponse {
+    let topics = named.iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut codes).map(|(partition, code)| {
+            TxnOffsetCommitResponsePartition::default().with_partition_index(partition.partition_index).with_error_code(code)
+        });
+        TxnOffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(partitions.collect())
+    });
+    TxnOffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+impl Handler for TxnOffsetCommitRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Call { now, replicas, to } = call;
+        let (image, mut positions, mut errors) = (replicas.image(), Committed::new(), Vec::new());
+        for asked in &self.topics {
+            let topic = to.rights.topic(image, Operation::Read, &asked.name);
+            for it in &asked.partitions {
+                let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
+                let checked = topic.and_then(|topic| position(topic, it.partition_index, offset, epoch, &it.committed_metadata));
+                errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
+            }
+        }
+        let (named, group) = (Named { topics: self.topics, errors }, self.group_id);
+        let led = to.rights.on_group(image, Operation::Read, &group).and_then(|()| {
+            let home = shoal_groups::home_of(image, &group);
+            home.and_then(|home| Some((home, replicas.leading(home).ok()?.epoch))).ok_or(ErrorCode::NotCoordinator)
+        });
+        let (home, epoch) = match led {
+            Ok(_) if positions.is_empty() => return api.connections.respond(to, &named.response(0)),
+            Ok(led) => led,
+            Err(error) => return api.connections.respond(to, &named.response(error.code())),
+        };
+        let id = self.transactional_id.to_string();
+        let about = if to.header.version >= ADDS_SINCE { About::Add(id) } else { About::Verify(id) };
+        let caller = caller(&self.member_id, &self.group_instance_id, self.generation_id_or_member_epoch);
+        let commit = Purpose::Commit(Box::new(Commit { to, group, caller, positions, named, epoch, marked: 0 }));
+        api.offset_permits.ask(now, replicas, producer(self.producer_id, self.producer_epoch), home, about, commit);
+    }
+}
+
+impl OffsetPermits {
+    pub fn new(seed: u64) -> Self {
+        Self { serial: seed >> 1, asked: BTreeMap::new() }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.asked.values().next().map(|asked| asked.until)
+    }
+
+    fn ask(&mut self, now: Now, replicas: &mut Replicas, producer: ProducerEpoch, partition: PartitionId, about: About, purpose: Purpose) {
+        self.serial += 1;
+        self.asked.insert(self.serial, Asked { until: now.at + LONGEST_WAIT, producer, purpose });
+        let topic = replicas.image().topic_named(shoal_transactions::TOPIC);
+        let home = topic.map(|topic| PartitionId { topic: topic.id, index: producer.home() });
+        if let Some((coordinator, _)) = home.and_then(|home| replicas.leader_of(home)) {
+            replicas.send_transaction(now, coordinator, TransactionMessage::Ask { serial: self.serial, producer, partition, about });
+        }
+    }
+}
+
+impl Api {
+    pub(crate) fn handle_markers_for_groups(&mut self, now: Now, replicas: &Replicas, from: BrokerId, partition: PartitionId, markers: &[Marker]) {
+        for asked in self.offset_permits.asked.values_mut() {
+            if let Purpose::Commit(commit) = &mut asked.purpose {
+                let numbers = markers.iter().filter(|marker| marker.producer.id == asked.producer.id).map(|marker| marker.number);
+                commit.marked = numbers.fold(commit.marked, u64::max);
+            }
+        }
+        self.groups.coordinator.handle_markers(now, replicas, from, partition.index, markers);
+    }
+
+    pub(crate) fn handle_ruling_for_groups(&mut self, now: Now, replicas: &mut Replicas, serial: u64, partition: PartitionId, ruling: &Ruling) {
+        let Some(Asked { producer, purpose, .. }) = self.offset_permits.asked.remove(&serial) else { return };
+        let Commit { to, group, caller, positions, named, epoch, marked } = match purpose {
+            Purpose::Commit(commit) => *commit,
+            Purpose::Overdue { number } => {
+                if *ruling == Ruling::NotOpen {
+                    self.groups.coordinator.handle_unknown_transaction(now, replicas, partition.index, producer.id, number);
+                }
+                return;
+            }
+        };
+        let error = match *ruling {
+            Ruling::Permit { number, .. } if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) => {
+                let question = Question::CommitInTransaction(caller, positions, producer, number);
+                let call = Call { now, replicas, to };
+                return self.groups.ask_one(call, Ok((&group, question)), |_, answer| named.response(answer.code()));
+            }
+            Ruling::Permit { .. } | Ruling::Pending | Ruling::Unavailable => ASK_AGAIN,
+            Ruling::NotOpen if to.header.version >= KNOWS_ABORTABLE_SINCE => ErrorCode::TransactionAbortable,
+            Ruling::NotOpen => ErrorCode::InvalidTxnState,
+            Ruling::Fenced => ErrorCode::InvalidProducerEpoch,
+            Ruling::UnknownProducer => ErrorCode::InvalidProducerIdMapping,
+            Ruling::Full => ErrorCode::PolicyViolation,
+        };
+        self.connections.respond(to, &named.response(error.code()));
+    }
+
+    pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut Replicas) {
+        while let Some(first) = self.offset_permits.asked.first_entry().filter(|first| first.get().until <= now.at) {
+            if let Purpose::Commit(commit) = first.remove().purpose {
+                mark!("api: a transaction's offsets wait in vain for its coordinator");
+                self.connections.respond(commit.to, &commit.named.response(ASK_AGAIN.code()));
+            }
+        }
+        while let Some(notice) = self.groups.coordinator.next_notice() {
+            match notice {
+                TransactionNotice::Marked { sender, partition, marker } => {
+                    replicas.send_transaction(now, sender, TransactionMessage::Marked { partition, marker });
+                }
+                TransactionNotice::Overdue { partition, producer, number } => {
+                    self.offset_permits.ask(now, replicas, producer, partition, About::Overdue, Purpose::Overdue { number });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn. Their guards have checked the right to the transactional id.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shoal_base::{ProducerEpoch, Version};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
+use shoal_kafka_codec::messages::add_partitions_to_txn_response::{AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult};
+use shoal_kafka_codec::messages::*;
+use shoal_metadata::Operation;
+use shoal_transactions::{Flow, Question};
+
+use super::{NO_PRODUCER, producer};
+use crate::handler::{Call, Handler};
+use crate::{Api, topics};
+
+/// From this version on, an end raises the epoch (KIP-890).
+const END_IS_IMPLICIT_SINCE: i16 = 5;
+
+impl Handler for InitProducerIdRequest {
+    /// A producer without transactions that already has an id gets a new one, as it does from Kafka.
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let owner = api.connections.producer_owner(call.to.connection);
+        let response = |code, ProducerEpoch { id, epoch }| {
+            InitProducerIdResponse::default().with_error_code(code).with_producer_id(id.into()).with_producer_epoch(epoch)
+        };
+        let id = match self.transactional_id.as_deref() {
+            _ if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => Err(ErrorCode::InvalidRequest),
+            Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
+            Some(_) if call.replicas.image().version < Version::SECOND => Err(ErrorCode::UnsupportedVersion),
+            Some(id) => {
+                let timeout = Duration::from_millis(self.transaction_timeout_ms.try_into().unwrap_or(0));
+                let was = Some(producer(self.producer_id, self.producer_epoch)).filter(|&was| was != NO_PRODUCER);
+                return api.ask_for_producer(call, id, Question::Init { owner, timeout, was }, 4, response);
+            }
+            None => api.transactions.coordinator.new_producer_id(call.replicas, owner).ok_or(ErrorCode::CoordinatorLoadInProgress),
+        };
+        let response = match id {
+            Ok(id) => response(0, ProducerEpoch { id, epoch: 0 }),
+            Err(error) => response(error.code(), NO_PRODUCER),
+        };
+        api.connections.respond(call.to, &response);
+    }
+}
+
+impl Handler for AddPartitionsToTxnRequest {
+    /// All are added, or none.
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let (image, named) = (call.replicas.image(), self.v3_and_below_topics);
+        let (mut partitions, mut errors) = (BTreeSet::new(), Vec::new());
+        for asked in &named {
+            let topic = match topics::is_internal(&asked.name) {
+                true => Err(ErrorCode::TopicAuthorizationFailed),
+                false => call.to.rights.topic(image, Operation::Write, &asked.name),
+            };
+            for &index in &asked.partitions {
+                let id = topic.and_then(|topic| topics::partition_of(topic, index));
+                errors.push(id.map(|id| partitions.insert(id)).err());
+            }
+        }
+        if errors.iter().any(Option::is_some) {
+            let codes = errors.into_iter().map(|error| error.unwrap_or(ErrorCode::OperationNotAttempted).code());
+            return api.connections.respond(call.to, &added(&named, codes));
+        }
+        let producer = producer(self.v3_and_below_producer_id, self.v3_and_below_producer_epoch);
+        let (id, question) = (&self.v3_and_below_transactional_id, Question::Add { producer, partitions });
+        api.ask_for_producer(call, id, question, 2, move |code, _| added(&named, std::iter::repeat(code)));
+    }
+}
+
+/// With a code for each partition.
+pub(crate) fn added(named: &[AddPartitionsToTxnTopic], mut codes: impl Iterator<Item = i16>) -> AddPartitionsToTxnResponse {
+    let topics = named.iter().map(|topic| {
+        let results = topic.partitions.iter().zip(&mut codes).map(|(&index, code)| {
+            AddPartitionsToTxnPartitionResult::default().with_partition_index(index).with_partition_error_code(code)
+        });
+        AddPartitionsToTxnTopicResult::default().with_name(topic.name.clone()).with_results_by_partition(results.collect())
+    });
+    AddPartitionsToTxnResponse::default().with_results_by_topic_v3_and_below(topics.collect())
+}
+
+impl Handler for AddOffsetsToTxnRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let (image, response) = (call.replicas.image(), |code| AddOffsetsToTxnResponse::default().with_error_code(code));
+        if let Err(error) = call.to.rights.on_group(image, Operation::Read, &self.group_id) {
+            return api.connections.respond(call.to, &response(error.code()));
+        }
+        let Some(home) = shoal_groups::home_of(image, &self.group_id) else {
+            api.forwarded_requests.create_unasked(shoal_groups::TOPIC, shoal_groups::creation);
+            return api.connections.respond(call.to, &response(ErrorCode::CoordinatorLoadInProgress.code()));
+        };
+        let question = Question::Add { producer: producer(self.producer_id, self.producer_epoch), partitions: [home].into() };
+        api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, _| response(code));
+    }
+}
+
+impl Handler for EndTxnRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let flow = if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };
+        let question = Question::End { producer: producer(self.producer_id, self.producer_epoch), commits: self.committed, flow };
+        api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, successor| {
+            let ProducerEpoch { id, epoch } = if flow == Flow::Implicit { successor } else { NO_PRODUCER };
+            EndTxnResponse::default().with_error_code(code).with_producer_id(id.into()).with_producer_epoch(epoch)
+        });
+    }
+}

@@ -1,0 +1,110 @@
+//! A shard of groups as the runtime hosts it, with the questions that wait to be put to it.
+
+use shoal_base::{LeaderEpoch, Moment, Now, earliest, mark};
+use shoal_coordinator::{Term, Turn};
+use shoal_replication::Replicas;
+
+use crate::context::{Output, World};
+use crate::coordinator::Shared;
+use crate::early_commits::EarlyCommits;
+use crate::fence::Fence;
+use crate::fenced::Fenced;
+use crate::shard::Shard;
+use crate::{Asked, Doubt, Refusal, TOPIC, Tick};
+
+/// The connections of that time may still hold commits that were meant for it.
+#[derive(Clone, Copy)]
+pub struct FormerTerm {
+    pub epoch: LeaderEpoch,
+    pub ended: Tick,
+}
+
+pub struct Hosted {
+    /// The last term in which we led its partition before, in this run.
+    former: Option<FormerTerm>,
+    /// All that is being loaded had been written by then.
+    load_began: Tick,
+    pub shard: Shard,
+    pub early_commits: EarlyCommits,
+    pub fenced: Fenced,
+}
+
+impl Hosted {
+    /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
+    pub fn put<Name: AsRef<str> + Into<String>>(&mut self, world: &mut World, asked: Asked<Name>) -> usize {
+        let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));
+        let Some(doubt) = found.reduce(Doubt::and) else { return self.shard.handle(world, asked) };
+        // A deletion and a commit have crossed while the first of them waited, and a client is asked only once.
+        if doubt.changed > asked.sender.arrived {
+            self.shard.turn.outputs.push(Output::Answer(asked.ticket, Err(Refusal::Crossed)));
+        } else {
+            world.shared.doubts.push((asked.sender.connection, doubt));
+            self.fenced.keep(asked.into_owned());
+        }
+        0
+    }
+}
+
+impl shoal_coordinator::Shard for Hosted {
+    type Shared = Shared;
+    type Output = Output;
+
+    const TOPIC: &'static str = TOPIC;
+    const WAITERS: u64 = 1 << 63;
+
+    fn new(shared: &mut Shared, _: Moment, term: Term) -> Self {
+        let (former, load_began) = (shared.former_terms.get(&term.id).copied(), shared.tick.advance());
+        let (early_commits, fenced) = Default::default();
+        Self { former, load_began, shard: Shard::new(term.id, load_began), early_commits, fenced }
+    }
+
+    /// What was committed after our former term is later than all that was meant for that term.
+    fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        let overtaken = self.former.filter(|term| term.epoch < written_in);
+        let fence = Fence::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default());
+        self.shard.restore(key, value, fence)
+    }
+
+    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+        self.shard.resume(&mut World::new(now, replicas, shared));
+    }
+
+    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, is_resumed: bool) {
+        while let Some(ticket) = self.early_commits.take_overdue(now.at) {
+            shared.answers.push_back((ticket, Err(Refusal::Loading)));
+        }
+        if is_resumed && self.deadline().is_some() {
+            let world = &mut World::new(now, replicas, shared);
+            for asked in self.early_commits.take_all() {
+                mark!("groups: a commit has waited for its coordinator to load");
+                self.put(world, asked);
+            }
+            self.shard.run_timers(world);
+        }
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        earliest([self.shard.deadline(), self.early_commits.deadline()])
+    }
+
+    fn turn(&mut self) -> &mut Turn<Output> {
+        &mut self.shard.turn
+    }
+
+    fn release(&mut self, shared: &mut Shared, _: Now, _: &Replicas, output: Output) {
+        match output {
+            Output::Answer(ticket, outcome) => shared.answers.push_back((ticket, outcome)),
+            Output::Notice(notice) => shared.notices.push_back(notice),
+        }
+    }
+
+    fn abandon(mut self, shared: &mut Shared, was_resumed: bool, unreleased: Vec<Output>) {
+        if was_resumed {
+            self.shard.give_back(&mut shared.room);
+        }
+        let decided = unreleased.iter().filter_map(Output::answer).map(|(ticket, _)| ticket);
+        let waiting = self.early_commits.take_all().chain(self.fenced.take_all()).map(|asked| asked.ticket);
+        let tickets = decided.chain(self.shard.waiting()).chain(waiting);
+        shared.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
+    }
+}

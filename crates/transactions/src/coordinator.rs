@@ -1,0 +1,160 @@
+//! The transactions of one broker: finds the shard for each question and message, and gathers what they say.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Ruling, TransactionMessage};
+use shoal_coordinator::{Readiness, Runtime, Ticket};
+use shoal_metadata::Image;
+use shoal_replication::{Replicas, Waiter};
+
+use crate::limits::{LONGEST_ID, Room};
+use crate::producer_ids::ProducerIds;
+use crate::shard::{Shard, World};
+use crate::{Asked, Outcome, Question, Refusal, home_of};
+
+/// What the shards of a broker share.
+#[derive(Default)]
+pub struct Shared {
+    pub answers: VecDeque<(Ticket, Outcome)>,
+    pub messages: Vec<(BrokerId, TransactionMessage)>,
+    pub producer_ids: ProducerIds,
+    /// It counts the ids of the shards that serve.
+    pub room: Room,
+    pub tally: Tally,
+}
+
+/// For metrics. The first three count since the broker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub committed: u64,
+    pub aborted: u64,
+    pub timed_out: u64,
+    pub open: usize,
+    /// As far as this coordinator has seen.
+    pub longest_open: Duration,
+    pub ids: usize,
+    pub bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Coordinator {
+    runtime: Runtime<Shard>,
+    shared: Shared,
+}
+
+impl Coordinator {
+    /// For a producer without transactions. `None` while this broker is not registered.
+    pub fn new_producer_id(&mut self, replicas: &Replicas, owner: ProducerOwner) -> Option<i64> {
+        self.shared.producer_ids.next(replicas, owner)
+    }
+
+    /// Exactly one answer follows.
+    pub fn ask(&mut self, now: Now, replicas: &Replicas, asked: Asked) {
+        let (ticket, name) = (asked.ticket, asked.transactional_id);
+        let longest = replicas.image().settings().longest_transaction;
+        let home = home_of(replicas.image(), name);
+        let refusal = match (&asked.question, home.and_then(|id| self.runtime.shard_mut(replicas, id.index))) {
+            _ if name.is_empty() || name.len() > LONGEST_ID => Refusal::InvalidId,
+            (Question::Init { timeout, .. }, _) if timeout.is_zero() || *timeout > longest => Refusal::InvalidTimeout,
+            (_, Some((Readiness::Serving, shard))) => {
+                return shard.handle(&mut World { now, replicas, shared: &mut self.shared }, asked);
+            }
+            (_, Some((readiness, _))) => readiness.into(),
+            (_, None) => Refusal::NotCoordinator,
+        };
+        self.shared.answers.push_back((ticket, Err(refusal)));
+    }
+
+    /// Asks each shard for its ids. One answer follows for each ticket taken. Returns their size.
+    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
+        for (readiness, shard) in self.runtime.shards_mut(replicas) {
+            match readiness {
+                Readiness::Serving => shard.list(take_ticket()),
+                _ => self.shared.answers.push_back((take_ticket(), Err(readiness.into()))),
+            }
+        }
+        self.shared.room.total() / 4
+    }
+
+    /// Roughly what the id's partitions take in memory here.
+    pub fn bytes_of(&self, image: &Image, transactional_id: &str) -> usize {
+        let shard = home_of(image, transactional_id).and_then(|id| self.runtime.shard(id.index));
+        shard.map_or(0, |shard| shard.bytes_of(transactional_id))
+    }
+
+    pub fn next_answer(&mut self) -> Option<(Ticket, Outcome)> {
+        self.shared.answers.pop_front()
+    }
+
+    /// A leader's [`TransactionMessage::Ask`]. A producer id that is at home elsewhere is not this transactional id's.
+    pub fn handle_question(&mut self, now: Now, replicas: &Replicas, from: BrokerId, question: (u64, ProducerEpoch, PartitionId, &About)) {
+        let (serial, producer, partition, about) = question;
+        match self.runtime.shard_mut(replicas, producer.home()) {
+            Some((Readiness::Serving, shard)) => {
+                let world = &mut World { now, replicas, shared: &mut self.shared };
+                shard.handle_question(world, from, serial, producer, partition, about);
+            }
+            _ => {
+                let answer = TransactionMessage::Answer { serial, partition, ruling: Ruling::Unavailable };
+                self.shared.messages.push((from, answer));
+            }
+        }
+    }
+
+    pub fn handle_marked(&mut self, now: Now, replicas: &Replicas, partition: PartitionId, marker: Marker) {
+        if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, marker.producer.home()) {
+            shard.handle_marked(&mut World { now, replicas, shared: &mut self.shared }, partition, marker);
+        }
+    }
+
+    pub fn handle_image(&mut self, image: &Image) {
+        self.shared.room.set_users(image.access().most_users());
+    }
+
+    pub fn handle_elected(&mut self, now: Now, image: &Image, id: PartitionId) {
+        self.runtime.handle_elected(&mut self.shared, now, image, id);
+    }
+
+    pub fn handle_deposed(&mut self, id: PartitionId) {
+        self.runtime.handle_deposed(&mut self.shared, id);
+    }
+
+    pub fn owns(waiter: Waiter) -> bool {
+        Runtime::<Shard>::owns(waiter)
+    }
+
+    /// The end of one of our appends or confirmations.
+    pub fn handle_replicated(&mut self, now: Now, replicas: &Replicas, waiter: Waiter, succeeded: bool) {
+        self.runtime.handle_replicated(&mut self.shared, now, replicas, waiter, succeeded);
+    }
+
+    /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
+        self.runtime.poll(&mut self.shared, now, replicas);
+        for (to, message) in self.shared.messages.drain(..) {
+            replicas.send_transaction(now, to, message);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.runtime.deadline()
+    }
+
+    pub fn tally(&self, now: Moment) -> Tally {
+        let open = || self.runtime.shards().flat_map(Shard::open_since);
+        Tally {
+            open: open().count(),
+            longest_open: open().min().map_or(Duration::ZERO, |since| now - since),
+            ids: self.runtime.shards().map(Shard::ids).sum(),
+            bytes: self.shared.room.total(),
+            ..self.shared.tally
+        }
+    }
+}
+
+impl From<Readiness> for Refusal {
+    fn from(readiness: Readiness) -> Self {
+        if readiness == Readiness::NotLeading { Self::NotCoordinator } else { Self::Loading }
+    }
+}

@@ -1,0 +1,114 @@
+//! One transactional id in a coordinator's memory: its record, how much of that is durable, and what it waits for.
+
+use std::time::Duration;
+
+use shoal_base::{Moment, Now, ProducerEpoch, Threshold, TransactionMessage, earliest, mark, threshold};
+use shoal_coordinator::Ticket;
+use shoal_replication::Replicas;
+
+use crate::coordinator::Shared;
+use crate::state::{Partitions, State};
+use crate::{Answer, Refusal};
+
+/// What it takes in memory beyond its name and its partitions.
+pub const ENTRY_BYTES: usize = 640;
+const MARKERS_AGAIN_AFTER: Threshold<Duration> =
+    threshold!("transactions: time until markers are sent again", Duration::from_millis(200), Duration::from_millis(20));
+/// Then a producer that waits for markers is told to ask again.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// An answer that is true, and is held until earlier transactions have their markers.
+pub struct Wait {
+    pub ticket: Ticket,
+    pub producer: ProducerEpoch,
+    /// `None` stands for all.
+    pub partitions: Option<Partitions>,
+    pub number: u64,
+}
+
+pub struct Entry {
+    pub state: State,
+    /// The shard's serial numbers of the last change that had to be synced, and of the last that has been.
+    pub changed: u64,
+    pub synced: u64,
+    /// Markers up to this number may be sent.
+    decided: u64,
+    /// When the newest connection was opened that the producer has used in its epoch.
+    pub connected: Moment,
+    waits: Vec<(Moment, Wait)>,
+    /// The open transaction then times out. If there is none, the id expires.
+    pub lapses: Moment,
+    /// Changes that nothing depends on are written by then.
+    pub save_at: Option<Moment>,
+    resend_at: Option<Moment>,
+    /// As the shard has them in its books.
+    pub alarm: Option<Moment>,
+}
+
+impl Entry {
+    pub fn new(state: State) -> Self {
+        let (connected, lapses) = (Moment::START, Moment::START);
+        Self { state, changed: 0, synced: 0, decided: 0, connected, waits: Vec::new(), lapses, save_at: None, resend_at: None, alarm: None }
+    }
+
+    pub fn bytes(&self, name: &str) -> usize {
+        ENTRY_BYTES + name.len() + self.state.bytes()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([Some(self.lapses), self.save_at, self.resend_at, self.waits.first().map(|&(until, _)| until)])
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = Ticket> {
+        self.waits.iter().map(|(_, wait)| wait.ticket)
+    }
+
+    pub fn wait(&mut self, now: Now, wait: Wait) {
+        mark!("transactions: a producer waits for markers", if self.state.awaits(wait.partitions.as_ref(), wait.number));
+        self.waits.push((now.at + LONGEST_WAIT, wait));
+    }
+
+    pub fn end_waits(&mut self, shared: &mut Shared, now: Now) {
+        self.waits.retain(|(until, wait)| {
+            let outcome = match self.state.awaits(wait.partitions.as_ref(), wait.number) {
+                false => Ok(Answer::Producer(wait.producer)),
+                true if *until <= now.at => Err(Refusal::MarkersUnderWay),
+                true => return true,
+            };
+            shared.answers.push_back((wait.ticket, outcome));
+            false
+        });
+    }
+
+    /// The decisions up to this number are durable.
+    pub fn handle_decided(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, number: u64) {
+        let known = std::mem::replace(&mut self.decided, number);
+        self.send_markers(shared, now, replicas, self.state.unconfirmed(known + 1..=number));
+    }
+
+    pub fn resend_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+        if self.resend_at.take_if(|at| *at <= now.at).is_some() {
+            mark!("transactions: markers are sent again");
+            self.send_markers(shared, now, replicas, self.state.unconfirmed(..=self.decided));
+        }
+    }
+
+    pub fn handle_marked(&mut self, partition: shoal_base::PartitionId, number: u64) {
+        self.state.confirm(partition, number);
+        self.resend_at.take_if(|_| !self.state.awaits(None, self.decided));
+    }
+
+    /// A topic that this broker has yet to hear of is not a deleted one.
+    fn send_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, partitions: Partitions) {
+        let image = replicas.image();
+        for partition in partitions {
+            self.resend_at.get_or_insert(now.at + MARKERS_AGAIN_AFTER.get());
+            if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
+                self.handle_marked(partition, self.decided);
+            } else if let Some((leader, _)) = replicas.leader_of(partition) {
+                let markers = self.state.markers_for(partition).filter(|marker| marker.number <= self.decided);
+                shared.messages.push((leader, TransactionMessage::Mark { partition, markers: markers.collect() }));
+            }
+        }
+    }
+}

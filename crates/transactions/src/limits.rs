@@ -1,0 +1,15 @@
+//! How much the state of transactions may grow. `docs/transactions.md` repeats these for people.
+
+use shoal_base::{Shares, Threshold, threshold};
+
+pub const LONGEST_ID: usize = 512;
+/// In one transaction.
+pub const MOST_PARTITIONS: usize = 20_000;
+/// Transactions of one id whose markers are not all confirmed. Its next does not begin until there are fewer.
+pub const MOST_ENDINGS: Threshold<usize> = threshold!("transactions: unconfirmed ends of one id", 64, 2);
+/// While there are no more usual partitions than this, they keep those that the last transaction did not use.
+pub const FEW_USUAL: Threshold<usize> = threshold!("transactions: usual partitions that are kept", 128, 1);
+/// The highest that a producer is given, so that a marker can still fence it.
+pub const LAST_EPOCH: Threshold<usize> = threshold!("transactions: last epoch of a producer", i16::MAX as usize - 1, 3);
+/// What the ids of one broker take, by their owners.
+pub type Room = Shares<{ 256 << 20 }>;

@@ -1,0 +1,99 @@
+//! What clients ask about a transactional id, and what they are told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, ProducerOwner};
+use shoal_coordinator::Ticket;
+
+pub struct Asked<'a> {
+    pub ticket: Ticket,
+    pub account: Account,
+    /// When the connection was opened over which it came.
+    pub connected: Moment,
+    pub transactional_id: &'a str,
+    pub question: Question,
+}
+
+#[derive(Debug)]
+pub enum Question {
+    /// Fences whoever has the id, unless the asker says that it `was` somebody who has been fenced already. It is answered
+    /// once every earlier transaction has its markers.
+    Init { owner: ProducerOwner, timeout: Duration, was: Option<ProducerEpoch> },
+    /// It is answered once these partitions have the markers of every earlier transaction.
+    Add { producer: ProducerEpoch, partitions: BTreeSet<PartitionId> },
+    End { producer: ProducerEpoch, commits: bool, flow: Flow },
+    Describe,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    /// The producer adds partitions, and keeps its epoch from one transaction to the next.
+    Explicit,
+    /// A write adds its partition, and each end raises the epoch (KIP-890).
+    Implicit,
+}
+
+pub type Outcome = Result<Answer, Refusal>;
+
+#[derive(Debug, PartialEq)]
+pub enum Answer {
+    /// What the producer is to go on as.
+    Producer(ProducerEpoch),
+    Described(Description),
+    /// The ids of this partition of the topic.
+    Listed(u32, Vec<(String, Summary)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Empty,
+    Ongoing,
+    PrepareCommit,
+    PrepareAbort,
+    CompleteCommit,
+    CompleteAbort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Summary {
+    pub producer: ProducerEpoch,
+    pub phase: Phase,
+    /// Of the last transaction, if there has been one.
+    pub began_unix_ms: Option<i64>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Description {
+    pub summary: Summary,
+    pub timeout: Duration,
+    /// Those of the open transaction, or else those that have yet to confirm a marker.
+    pub partitions: BTreeSet<PartitionId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A change that is refused so may still take effect.
+    #[error("This broker does not coordinate the transactional id.")]
+    NotCoordinator,
+    #[error("The coordinator is still reading the records of transactions.")]
+    Loading,
+    #[error("The markers of earlier transactions are not confirmed yet. Ask again.")]
+    MarkersUnderWay,
+    #[error("The transactional id is empty or too long.")]
+    InvalidId,
+    #[error("The timeout must be from 1 ms to the cluster's transaction.max.timeout.ms.")]
+    InvalidTimeout,
+    #[error("The transactional id is not known.")]
+    UnknownId,
+    #[error("The transactional id has another producer, or none.")]
+    UnknownProducer,
+    #[error("The producer has been fenced, by a newer one or because its transaction timed out.")]
+    Fenced,
+    #[error("No transaction is open, and the last one did not end this way.")]
+    NotOpen,
+    #[error("The transaction, or its coordinator, has no room for more.")]
+    Full,
+    #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
+    LeftConnection,
+}

@@ -1,0 +1,420 @@
+//! The transactional ids of one partition of the topic, in memory, with their timers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold, TransactionMessage, decode, encode, mark, threshold};
+use shoal_coordinator::{Term, Ticket, Turn, read_key};
+use shoal_metadata::Topic;
+use shoal_replication::Replicas;
+
+use crate::coordinator::Shared;
+use crate::entry::{ENTRY_BYTES, Entry, Wait};
+use crate::state::{Cause, Context, State};
+use crate::{Answer, Asked, Flow, Outcome, Question, Refusal, TOPIC};
+
+/// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
+const SAVE_WITHIN: Threshold<Duration> =
+    threshold!("transactions: time until a change is saved", Duration::from_secs(1), Duration::from_millis(5));
+/// A new coordinator keeps every id this long, whatever the date says.
+const SHORTEST_EXPIRY: Duration = Duration::from_hours(1);
+const LAPSE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub enum Output {
+    Answer(Ticket, Outcome),
+    Wait(Arc<str>, Wait),
+    Message(BrokerId, TransactionMessage),
+    /// The id's record has this change, and its decisions up to this number.
+    Saved { name: Arc<str>, change: u64, number: u64 },
+}
+
+/// What a shard acts in.
+pub struct World<'a> {
+    pub now: Now,
+    pub replicas: &'a Replicas,
+    pub shared: &'a mut Shared,
+}
+
+impl World<'_> {
+    fn unix_ms(&self) -> i64 {
+        self.replicas.timekeeper().time(self.now).unix_ms
+    }
+
+    fn expiry(&self) -> Duration {
+        self.replicas.image().settings().transactional_id_expiry
+    }
+}
+
+pub struct Shard {
+    term: Term,
+    load_began: Moment,
+    entries: BTreeMap<Arc<str>, Entry>,
+    by_producer: BTreeMap<i64, Arc<str>>,
+    alarms: BTreeSet<(Moment, Arc<str>)>,
+    /// Each is written once at the end of the turn, however often it has changed.
+    unsaved: BTreeSet<Arc<str>>,
+    changes: u64,
+    /// When each open transaction began, as far as we have seen.
+    open: BTreeMap<Arc<str>, Moment>,
+    turn: Turn<Output>,
+}
+
+impl Shard {
+    pub fn handle(&mut self, world: &mut World, asked: Asked) {
+        let ticket = asked.ticket;
+        let output = self.decide(world, asked).unwrap_or_else(|refusal| Output::Answer(ticket, Err(refusal)));
+        self.turn.outputs.push(output);
+    }
+
+    fn decide(&mut self, world: &mut World, asked: Asked) -> Result<Output, Refusal> {
+        let Asked { ticket, account, connected, transactional_id: name, question } = asked;
+        let partitions = match question {
+            Question::Init { owner, timeout, .. } if !self.entries.contains_key(name) => {
+                if ENTRY_BYTES + name.len() > world.shared.room.room(account) {
+                    return Err(Refusal::Full);
+                }
+                let state = with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
+                self.enter(world, name.into(), Entry::new(state));
+                self.change(world, name, |_, cx| {
+                    cx.must_sync = true;
+                    Ok(())
+                })?;
+                None
+            }
+            Question::Init { owner, timeout, was } => {
+                self.change(world, name, |entry, cx| entry.state.init(cx, owner, timeout, was))?;
+                None
+            }
+            Question::Add { producer, partitions } => {
+                self.change(world, name, |entry, cx| {
+                    check_connection(entry, producer, connected)?;
+                    entry.state.add(cx, producer, &partitions, Flow::Explicit)
+                })?;
+                Some(partitions)
+            }
+            Question::End { producer, commits, flow } => {
+                let successor = self.change(world, name, |entry, cx| {
+                    if flow == Flow::Explicit {
+                        check_connection(entry, producer, connected)?;
+                    }
+                    entry.state.end(cx, producer, commits, flow)
+                })?;
+                return Ok(Output::Answer(ticket, Ok(Answer::Producer(successor))));
+            }
+            Question::Describe => {
+                let entry = self.entries.get(name).ok_or(Refusal::UnknownId)?;
+                return Ok(Output::Answer(ticket, Ok(Answer::Described(entry.state.describe()))));
+            }
+        };
+        let (name, Entry { state, .. }) = self.entries.get_key_value(name).expect("it has just been changed");
+        Ok(Output::Wait(name.clone(), Wait { ticket, producer: state.producer(), partitions, number: state.number() }))
+    }
+
+    pub fn list(&mut self, ticket: Ticket) {
+        let listed = self.entries.iter().map(|(name, entry)| (name.to_string(), entry.state.summary()));
+        self.turn.outputs.push(Output::Answer(ticket, Ok(Answer::Listed(self.term.id.index, listed.collect()))));
+    }
+
+    /// A permit that rests on durable records alone goes out at once. Should we have been deposed, our successor sends the
+    /// partition a marker of its number, after which the leader refuses it. Groups do not remember those numbers.
+    pub fn handle_question(
+        &mut self,
+        world: &mut World,
+        from: BrokerId,
+        serial: u64,
+        producer: ProducerEpoch,
+        partition: PartitionId,
+        about: &About,
+    ) {
+        let (ruling, is_durable) = match about {
+            About::Overdue => (self.rule_on_overdue(world, producer, partition), false),
+            About::Verify(name) | About::Add(name) => {
+                let permitted = self.change(world, name, |entry, cx| match about {
+                    About::Add(_) => entry.state.add(cx, producer, &[partition].into(), Flow::Implicit),
+                    _ => entry.state.verify(producer, partition),
+                });
+                match permitted.map(|()| &self.entries[name.as_str()]) {
+                    Ok(Entry { state, changed, synced, .. }) => {
+                        let earlier = state.markers_for(partition).collect();
+                        (Ruling::Permit { number: state.number() + 1, earlier }, changed == synced)
+                    }
+                    Err(refusal) => (ruling_of(refusal), false),
+                }
+            }
+        };
+        let answer = TransactionMessage::Answer { serial, partition, ruling };
+        let is_of_users = || world.replicas.image().topic(partition.topic).is_some_and(|it| it.name != Topic::OF_GROUPS);
+        if is_durable && is_of_users() {
+            mark!("transactions: a permit needs no write");
+            world.shared.messages.push((from, answer));
+        } else {
+            self.turn.outputs.push(Output::Message(from, answer));
+        }
+    }
+
+    fn rule_on_overdue(&mut self, world: &mut World, producer: ProducerEpoch, partition: PartitionId) -> Ruling {
+        let Some(name) = self.by_producer.get(&producer.id).cloned() else { return Ruling::NotOpen };
+        match self.change(world, &name, |entry, cx| Ok(entry.state.take_up_overdue(cx, producer.id, partition))) {
+            Ok(true) => Ruling::Pending,
+            _ => Ruling::NotOpen,
+        }
+    }
+
+    pub fn handle_marked(&mut self, world: &mut World, partition: PartitionId, marker: Marker) {
+        if let Some(name) = self.by_producer.get(&marker.producer.id).cloned() {
+            self.visit(world, &name, |entry, _| entry.handle_marked(partition, marker.number));
+        }
+    }
+
+    pub fn bytes_of(&self, name: &str) -> usize {
+        self.entries.get(name).map_or(0, |entry| entry.state.bytes())
+    }
+
+    pub fn ids(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn open_since(&self) -> impl Iterator<Item = Moment> {
+        self.open.values().copied()
+    }
+
+    /// Lets the id's record change, and has it written if that must be.
+    fn change<T>(
+        &mut self,
+        world: &mut World,
+        name: &str,
+        act: impl FnOnce(&mut Entry, &mut Context) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let (term, change) = (self.term, self.changes + 1);
+        let changed = self.visit(world, name, |entry, world| {
+            let (was_open, producer) = (entry.state.is_open(), entry.state.producer());
+            let room = world.shared.room.room(entry.state.account);
+            let (result, must_sync) = with_context(world, term, room, |cx| act(entry, cx));
+            if must_sync {
+                entry.changed = change;
+            }
+            if entry.state.producer() != producer {
+                entry.connected = Moment::START;
+            }
+            if !entry.state.is_open() && must_sync {
+                entry.lapses = world.now.at + world.expiry();
+            } else if entry.state.is_open() && !was_open {
+                entry.lapses = world.now.at + entry.state.time_left(world.unix_ms());
+            }
+            result
+        });
+        self.changes = change;
+        changed.unwrap_or(Err(Refusal::UnknownProducer))
+    }
+
+    /// Lets an entry act, and then brings the books up to date.
+    fn visit<T>(&mut self, world: &mut World, name: &str, act: impl FnOnce(&mut Entry, &mut World) -> T) -> Option<T> {
+        let name = self.entries.get_key_value(name)?.0.clone();
+        let entry = self.entries.get_mut(&name)?;
+        let (bytes, changed, was_open) = (entry.bytes(&name), entry.changed, entry.state.is_open());
+        let ids = BTreeSet::from_iter(entry.state.producer_ids());
+        let result = act(entry, world);
+        entry.end_waits(world.shared, world.now);
+        world.shared.room.change(entry.state.account, bytes, entry.bytes(&name));
+        if entry.changed != changed {
+            self.unsaved.insert(name.clone());
+        } else if entry.bytes(&name) != bytes {
+            entry.save_at.get_or_insert(world.now.at + SAVE_WITHIN.get());
+        }
+        for id in ids.into_iter().filter(|&id| entry.state.producer_ids().all(|kept| kept != id)) {
+            self.by_producer.remove(&id);
+        }
+        self.by_producer.entry(entry.state.producer().id).or_insert_with(|| name.clone());
+        match (was_open, entry.state.is_open()) {
+            (false, true) => _ = self.open.insert(name.clone(), world.now.at),
+            (true, false) => _ = self.open.remove(&name),
+            _ => {}
+        }
+        // An alarm that rings too early does no harm, so a busy producer does not move it.
+        if let Some(at) = entry.deadline().filter(|&at| entry.alarm.is_none_or(|set| at < set)) {
+            if let Some(set) = entry.alarm.replace(at) {
+                self.alarms.remove(&(set, name.clone()));
+            }
+            self.alarms.insert((at, name));
+        }
+        Some(result)
+    }
+
+    fn enter(&mut self, world: &mut World, name: Arc<str>, entry: Entry) {
+        world.shared.room.change(entry.state.account, 0, entry.bytes(&name));
+        self.by_producer.extend(entry.state.producer_ids().map(|id| (id, name.clone())));
+        self.open.extend(entry.state.is_open().then(|| (name.clone(), world.now.at)));
+        self.entries.insert(name, entry);
+    }
+
+    fn ring(&mut self, world: &mut World, name: &Arc<str>) {
+        let (now, entry) = (world.now, self.entries.get_mut(name).expect("an alarm goes with its entry"));
+        if entry.save_at.take_if(|at| *at <= now.at).is_some() {
+            self.unsaved.insert(name.clone());
+        }
+        if entry.lapses <= now.at {
+            entry.lapses = now.at + LAPSE_AGAIN_AFTER;
+            if entry.state.is_open() {
+                mark!("transactions: a transaction times out");
+                tracing::info!("the transaction of {name:?} has timed out, and is aborted");
+                _ = self.change(world, name, |entry, cx| entry.state.time_out(cx));
+            } else if !entry.state.is_ending() && entry.changed == entry.synced {
+                return self.expire(world, name);
+            }
+        }
+        self.visit(world, name, |entry, world| {
+            entry.alarm = None;
+            entry.resend_markers(world.shared, now, world.replicas);
+        });
+    }
+
+    fn expire(&mut self, world: &mut World, name: &Arc<str>) {
+        mark!("transactions: an id expires");
+        let entry = self.entries.remove(name).expect("it has just lapsed");
+        world.shared.room.change(entry.state.account, entry.bytes(name), 0);
+        self.by_producer.remove(&entry.state.producer().id);
+        self.unsaved.remove(name);
+        self.turn.records.push(world.unix_ms(), &&**name, None);
+    }
+
+    fn save(&mut self, world: &mut World) {
+        for name in std::mem::take(&mut self.unsaved) {
+            let entry = self.entries.get_mut(&name).expect("an id that expires is not saved");
+            entry.save_at = None;
+            self.turn.records.push(world.unix_ms(), &&*name, Some(&encode(&entry.state)));
+            if entry.changed != entry.synced {
+self.turn.outputs.push(Output::Saved { name, change: entry.changed, number: entry.state.number() });
+}
+        }
+    }
+}
+
+/// Also says whether what `act` did must be synced.
+fn with_context<T>(world: &mut World, term: Term, room: usize, act: impl FnOnce(&mut Context) -> T) -> (T, bool) {
+    let unix_ms = world.unix_ms();
+    let new_id = &mut |owner| world.shared.producer_ids.next_at_home(world.replicas, owner, term.id.index);
+    let mut cx = Context { unix_ms, coordinator_epoch: term.epoch.0, room, new_id, must_sync: false, ended: None };
+    let result = act(&mut cx);
+    let Context { must_sync, ended, .. } = cx;
+    let tally = &mut world.shared.tally;
+    match ended {
+        Some(Cause::Committed) => tally.committed += 1,
+        Some(Cause::Aborted) => tally.aborted += 1,
+        Some(Cause::TimedOut) => tally.timed_out += 1,
+        None => {}
+    }
+    (result, must_sync)
+}
+
+/// In the explicit flow nothing in a request says which transaction it means. But a producer that gives one up hangs up,
+/// and goes on over a new connection.
+fn check_connection(entry: &mut Entry, producer: ProducerEpoch, connected: Moment) -> Result<(), Refusal> {
+    if producer == entry.state.producer() {
+        if connected < entry.connected {
+            mark!("transactions: a request comes over a connection that was left");
+            return Err(Refusal::LeftConnection);
+        }
+        entry.connected = connected;
+    }
+    Ok(())
+}
+
+fn ruling_of(refusal: Refusal) -> Ruling {
+    match refusal {
+        Refusal::Fenced => Ruling::Fenced,
+        Refusal::UnknownProducer => Ruling::UnknownProducer,
+        Refusal::NotOpen => Ruling::NotOpen,
+        Refusal::Full => Ruling::Full,
+        _ => Ruling::Unavailable,
+    }
+}
+
+impl shoal_coordinator::Shard for Shard {
+    type Shared = Shared;
+    type Output = Output;
+
+    const TOPIC: &'static str = TOPIC;
+    const WAITERS: u64 = 1 << 62;
+
+    fn new(_: &mut Shared, now: Moment, term: Term) -> Self {
+        let (entries, by_producer, alarms, unsaved, open, turn) = Default::default();
+        Self { term, load_began: now, entries, by_producer, alarms, unsaved, changes: 0, open, turn }
+    }
+
+    fn restore(&mut self, _: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        let name: &str = read_key(key)?;
+        match value {
+            Some(value) => self.entries.insert(name.into(), Entry::new(decode(value).ok()?)),
+            None => self.entries.remove(name),
+        };
+        Some(())
+    }
+
+    /// Any connection that is older than our term may hold the end of a transaction before the open one.
+    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+        let world = &mut World { now, replicas, shared };
+        let (unix_ms, expiry) = (world.unix_ms(), world.expiry());
+        for (name, mut entry) in std::mem::take(&mut self.entries) {
+            entry.state.resume();
+            if entry.state.is_open() {
+                (entry.connected, entry.lapses) = (self.load_began, now.at + entry.state.time_left(unix_ms));
+            } else {
+                let idle = Duration::from_millis(unix_ms.saturating_sub(entry.state.used_unix_ms).max(0).cast_unsigned());
+                entry.lapses = now.at + expiry.saturating_sub(idle).max(expiry.min(SHORTEST_EXPIRY));
+            }
+            self.enter(world, name.clone(), entry);
+            self.visit(world, &name, |entry, world| entry.handle_decided(world.shared, now, replicas, entry.state.number()));
+        }
+    }
+
+    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, _: bool) {
+        let world = &mut World { now, replicas, shared };
+        while self.alarms.first().is_some_and(|(at, _)| *at <= now.at)
+            && let Some((_, name)) = self.alarms.pop_first()
+        {
+            self.ring(world, &name);
+        }
+        self.save(world);
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        self.alarms.first().map(|&(at, _)| at)
+    }
+
+    fn turn(&mut self) -> &mut Turn<Output> {
+        &mut self.turn
+    }
+
+    fn release(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, output: Output) {
+        let world = &mut World { now, replicas, shared };
+        match output {
+            Output::Answer(ticket, outcome) => world.shared.answers.push_back((ticket, outcome)),
+            Output::Message(to, message) => world.shared.messages.push((to, message)),
+            Output::Wait(name, wait) => {
+                let ticket = wait.ticket;
+                if self.visit(world, &name, |entry, _| entry.wait(now, wait)).is_none() {
+                    world.shared.answers.push_back((ticket, Err(Refusal::Loading)));
+                }
+            }
+            Output::Saved { name, change, number } => {
+                self.visit(world, &name, |entry, world| {
+entry.synced = change;
+entry.handle_decided(world.shared, now, replicas, number);
+                });
+            }
+        }
+    }
+
+    fn abandon(self, shared: &mut Shared, was_resumed: bool, unreleased: Vec<Output>) {
+        for (name, entry) in self.entries.iter().filter(|_| was_resumed) {
+            shared.room.change(entry.state.account, entry.bytes(name), 0);
+        }
+        let decided = unreleased.into_iter().filter_map(|output| match output {
+            Output::Answer(ticket, _) | Output::Wait(_, Wait { ticket, .. }) => Some(ticket),
+            Output::Message(..) | Output::Saved { .. } => None,
+        });
+        let tickets = decided.chain(self.entries.values().flat_map(Entry::waiting));
+        shared.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
+    }
+}

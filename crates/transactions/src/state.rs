@@ -1,0 +1,330 @@
+//! The record of one transactional id, and the rules by which it changes.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, mark};
+
+use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_PARTITIONS};
+use crate::{Description, Flow, Phase, Refusal, Summary};
+
+pub type Partitions = BTreeSet<PartitionId>;
+
+/// What a partition costs in a set.
+const PARTITION_BYTES: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    pub account: Account,
+    producer: ProducerEpoch,
+    /// What the same producer was before, and may still believe that it is.
+    predecessor: Option<ProducerEpoch>,
+    timeout: Duration,
+    pub used_unix_ms: i64,
+    /// Of this producer's last transaction.
+    began_unix_ms: Option<i64>,
+    /// Those of the open transaction. It is open if there are any.
+    open: Partitions,
+    /// A transaction may take these without a write. They change only when one ends.
+    usual: Partitions,
+    /// The next transaction may even begin without a write. In the explicit flow a new coordinator could not tell the end of
+    /// such a transaction from a retry of the last one's.
+    may_begin_unsynced: bool,
+    /// Of the last transaction that ended.
+    number: u64,
+    last_end: Option<End>,
+    /// In the order of their numbers.
+    endings: VecDeque<Ending>,
+    /// An earlier coordinator may have let the current transaction write to any of the usual partitions.
+    #[serde(skip)]
+    is_unsure: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct End {
+    producer: ProducerEpoch,
+    cause: Cause,
+    successor: ProducerEpoch,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Committed,
+    Aborted,
+    TimedOut,
+}
+
+/// A transaction that is decided, and the partitions that have yet to confirm its marker. There is at least one.
+#[derive(Serialize, Deserialize)]
+struct Ending {
+    marker: Marker,
+    partitions: Partitions,
+}
+
+/// What a change needs from outside.
+pub struct Context<'a> {
+    pub unix_ms: i64,
+    pub coordinator_epoch: i32,
+    /// The bytes by which the state may grow.
+    pub room: usize,
+    pub new_id: &'a mut dyn FnMut(ProducerOwner) -> Option<i64>,
+    /// Set by a change that must be durable before anybody hears of it.
+    pub must_sync: bool,
+    pub ended: Option<Cause>,
+}
+
+impl Context<'_> {
+    fn new_producer(&mut self, owner: ProducerOwner) -> Result<ProducerEpoch, Refusal> {
+        (self.new_id)(owner).map(|id| ProducerEpoch { id, epoch: 0 }).ok_or(Refusal::Loading)
+    }
+}
+
+impl State {
+    pub fn new(cx: &mut Context, account: Account, owner: ProducerOwner, timeout: Duration) -> Result<Self, Refusal> {
+        let producer = cx.new_producer(owner)?;
+        Ok(Self {
+            account,
+            producer,
+            predecessor: None,
+            timeout,
+            used_unix_ms: cx.unix_ms,
+            began_unix_ms: None,
+            open: Partitions::new(),
+            usual: Partitions::new(),
+            may_begin_unsynced: false,
+            number: 0,
+            last_end: None,
+            endings: VecDeque::new(),
+            is_unsure: false,
+        })
+    }
+
+    /// Once it has been read from the log.
+    pub fn resume(&mut self) {
+        self.is_unsure = self.is_open() || self.may_begin_unsynced;
+    }
+
+    pub fn producer(&self) -> ProducerEpoch {
+        self.producer
+    }
+
+    /// The ids by which leaders may ask about it.
+    pub fn producer_ids(&self) -> impl Iterator<Item = i64> {
+        self.endings.iter().map(|ending| ending.marker.producer.id).chain([self.producer.id])
+    }
+
+    /// Of the last transaction that ended.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn is_ending(&self) -> bool {
+        !self.endings.is_empty()
+    }
+
+    /// For how long the open transaction may go on. The date may be wrong, but that costs no more than an abort.
+    pub fn time_left(&self, unix_ms: i64) -> Duration {
+        let age_ms = unix_ms.saturating_sub(self.began_unix_ms.unwrap_or(unix_ms));
+        self.timeout.saturating_sub(Duration::from_millis(age_ms.max(0).cast_unsigned()))
+    }
+
+    /// Roughly what it takes in memory. An open partition will be both ending and usual.
+    pub fn bytes(&self) -> usize {
+        let ending = self.endings.iter().map(|ending| 8 + ending.partitions.len()).sum::<usize>();
+        PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending)
+    }
+
+    pub fn init(&mut self, cx: &mut Context, owner: ProducerOwner, timeout: Duration, was: Option<ProducerEpoch>) -> Result<(), Refusal> {
+        match was {
+            Some(was) if Some(was) == self.predecessor => return Ok(()),
+            Some(was) if was != self.producer => return Err(Refusal::Fenced),
+            _ => {}
+        }
+        let successor = if owner.may_use(self.producer.id) { self.successor(cx)? } else { cx.new_producer(owner)? };
+        if self.may_be_open() {
+            mark!("transactions: a new producer aborts its predecessor's transaction");
+            self.decide(cx, Cause::Aborted, successor);
+        }
+        (self.producer, self.predecessor, self.timeout) = (successor, was, timeout);
+        (self.usual, self.may_begin_unsynced, self.is_unsure) = (Partitions::new(), false, false);
+        (self.began_unix_ms, self.used_unix_ms, cx.must_sync) = (None, cx.unix_ms, true);
+        Ok(())
+    }
+
+    pub fn add(&mut self, cx: &mut Context, producer: ProducerEpoch, partitions: &Partitions, flow: Flow) -> Result<(), Refusal> {
+        self.check(producer)?;
+        let new = Vec::from_iter(partitions.difference(&self.open).copied());
+        if new.is_empty() {
+            return Ok(());
+        }
+        let unusual = new.iter().filter(|partition| !self.usual.contains(partition)).count();
+        if self.open.len() + new.len() > MOST_PARTITIONS || 2 * PARTITION_BYTES * unusual > cx.room {
+            return Err(Refusal::Full);
+        }
+        if !self.is_open() {
+            if self.endings.len() >= MOST_ENDINGS.get() {
+                return Err(Refusal::MarkersUnderWay);
+            }
+            self.began_unix_ms = Some(cx.unix_ms);
+            cx.must_sync |= !self.may_begin_unsynced || flow == Flow::Explicit;
+        }
+        cx.must_sync |= unusual > 0;
+        self.open.extend(new);
+        Ok(())
+    }
+
+    pub fn verify(&self, producer: ProducerEpoch, partition: PartitionId) -> Result<(), Refusal> {
+        self.check(producer)?;
+        if self.is_open() && self.may_have(partition) { Ok(()) } else { Err(Refusal::NotOpen) }
+    }
+
+    /// Whether a marker will come for what the producer has open in the partition. That may be the first that we hear of a
+    /// transaction which began without a write, and its time-out then runs from now.
+    pub fn take_up_overdue(&mut self, cx: &mut Context, producer: i64, partition: PartitionId) -> bool {
+        if self.markers_for(partition).any(|marker| marker.producer.id == producer) {
+            return true;
+        }
+        let is_ours = producer == self.producer.id && self.may_have(partition);
+        if is_ours && !self.is_open() {
+            mark!("transactions: a leader tells of a transaction that began without a write");
+            self.began_unix_ms = Some(cx.unix_ms);
+            self.open.insert(partition);
+        }
+        is_ours
+    }
+
+    /// Gives what the producer is to go on as.
+    pub fn end(&mut self, cx: &mut Context, producer: ProducerEpoch, commits: bool, flow: Flow) -> Result<ProducerEpoch, Refusal> {
+        let cause = if commits { Cause::Committed } else { Cause::Aborted };
+        // A producer of the implicit flow cannot know whether a write has begun its transaction, or still will.
+        let fences_writes = flow == Flow::Implicit && !commits;
+        if producer != self.producer || !self.may_be_open() && !fences_writes {
+            return self.end_again(producer, cause);
+        }
+        let successor = if flow == Flow::Implicit { self.successor(cx)? } else { producer };
+        self.decide(cx, cause, successor);
+        self.may_begin_unsynced = flow == Flow::Implicit;
+        Ok(successor)
+    }
+
+    /// A commit is confirmed even to a producer that has been fenced since, which would take an error for an abort.
+    fn end_again(&self, producer: ProducerEpoch, cause: Cause) -> Result<ProducerEpoch, Refusal> {
+        let is_current = producer == self.producer || Some(producer) == self.predecessor;
+        let Some(last) = self.last_end.filter(|last| last.producer == producer) else {
+            return self.check(producer).and(Err(Refusal::NotOpen));
+        };
+        mark!("transactions: an end comes again");
+        match (last.cause, cause) {
+            (Cause::Committed, Cause::Committed) => Ok(last.successor),
+            (Cause::Aborted | Cause::TimedOut, Cause::Aborted) if is_current => Ok(self.producer),
+            (Cause::Committed | Cause::Aborted, _) if is_current => Err(Refusal::NotOpen),
+            _ => Err(Refusal::Fenced),
+        }
+    }
+
+    pub fn time_out(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        let successor = self.successor(cx)?;
+        self.decide(cx, Cause::TimedOut, successor);
+        self.may_begin_unsynced = false;
+        Ok(())
+    }
+
+    fn decide(&mut self, cx: &mut Context, cause: Cause, successor: ProducerEpoch) {
+        let (producer, written) = (self.producer, std::mem::take(&mut self.open));
+        let mut partitions = written.clone();
+        if std::mem::take(&mut self.is_unsure) {
+            mark!("transactions: a new coordinator sends markers to the usual partitions", if !self.usual.is_subset(&written));
+            partitions.extend(&self.usual);
+        }
+        if self.usual.len() > FEW_USUAL.get() {
+            self.usual.clear();
+        }
+        self.usual.extend(written);
+        self.number += 1;
+        if !partitions.is_empty() {
+            let fence = ProducerEpoch { epoch: producer.epoch + i16::from(successor != producer), ..producer };
+            let (commits, coordinator_epoch) = (cause == Cause::Committed, cx.coordinator_epoch);
+            let marker = Marker { producer: fence, number: self.number, commits, coordinator_epoch };
+            self.endings.push_back(Ending { marker, partitions });
+        }
+        (self.producer, self.predecessor) = (successor, Some(producer).filter(|&it| it != successor));
+        (self.last_end, self.used_unix_ms) = (Some(End { producer, cause, successor }), cx.unix_ms);
+        self.began_unix_ms.get_or_insert(cx.unix_ms);
+        (cx.must_sync, cx.ended) = (true, Some(cause));
+    }
+
+    fn successor(&self, cx: &mut Context) -> Result<ProducerEpoch, Refusal> {
+        let ProducerEpoch { id, epoch } = self.producer;
+        if (epoch as usize) < LAST_EPOCH.get() {
+            return Ok(ProducerEpoch { id, epoch: epoch + 1 });
+        }
+        mark!("transactions: a producer's epochs run out");
+        cx.new_producer(ProducerOwner::of_id(id))
+    }
+
+    fn check(&self, producer: ProducerEpoch) -> Result<(), Refusal> {
+        match producer {
+            _ if producer == self.producer => Ok(()),
+            _ if producer.id == self.producer.id || Some(producer) == self.predecessor => Err(Refusal::Fenced),
+            _ => Err(Refusal::UnknownProducer),
+        }
+    }
+
+    fn may_be_open(&self) -> bool {
+        self.is_open() || self.is_unsure && !self.usual.is_empty()
+    }
+
+    fn may_have(&self, partition: PartitionId) -> bool {
+        self.open.contains(&partition) || self.is_unsure && self.usual.contains(&partition)
+    }
+
+    /// Those that it has yet to confirm, oldest first.
+    pub fn markers_for(&self, partition: PartitionId) -> impl Iterator<Item = Marker> {
+        self.endings.iter().filter(move |ending| ending.partitions.contains(&partition)).map(|ending| ending.marker)
+    }
+
+    /// The partitions that have yet to confirm a marker with one of these numbers.
+    pub fn unconfirmed(&self, numbers: impl std::ops::RangeBounds<u64>) -> Partitions {
+        let endings = self.endings.iter().filter(|ending| numbers.contains(&ending.marker.number));
+        endings.flat_map(|ending| &ending.partitions).copied().collect()
+    }
+
+    /// Whether any of these partitions, or any at all, has yet to confirm a marker up to this number.
+    pub fn awaits(&self, partitions: Option<&Partitions>, number: u64) -> bool {
+        let mut endings = self.endings.iter().take_while(|ending| ending.marker.number <= number);
+        endings.any(|ending| partitions.is_none_or(|partitions| !ending.partitions.is_disjoint(partitions)))
+    }
+
+    /// The partition needs no marker up to this number.
+    pub fn confirm(&mut self, partition: PartitionId, number: u64) {
+        self.endings.retain_mut(|ending| {
+            if ending.marker.number <= number {
+                ending.partitions.remove(&partition);
+            }
+            !ending.partitions.is_empty()
+        });
+    }
+
+    pub fn summary(&self) -> Summary {
+        let last = self.last_end.filter(|_| self.began_unix_ms.is_some());
+        let phase = match (self.endings.back(), last) {
+            _ if self.is_open() => Phase::Ongoing,
+            (Some(ending), _) if ending.marker.commits => Phase::PrepareCommit,
+            (Some(_), _) => Phase::PrepareAbort,
+            (None, Some(End { cause: Cause::Committed, .. })) => Phase::CompleteCommit,
+            (None, Some(_)) => Phase::CompleteAbort,
+            (None, None) => Phase::Empty,
+        };
+        Summary { producer: self.producer, phase, began_unix_ms: self.began_unix_ms }
+    }
+
+    pub fn describe(&self) -> Description {
+        let partitions = if self.is_open() { self.open.clone() } else { self.unconfirmed(..) };
+        Description { summary: self.summary(), timeout: self.timeout, partitions }
+    }
+}
