@@ -7,6 +7,7 @@
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
+//! - `transactions`: what producers and tools ask of `shoal-transactions`.
 //! - `admin`: changes, which the controller decides.
 //! - `fence`: requests that may be older than a change which they would undo.
 //! - `operator`: what Shoal's own tools ask.
@@ -23,19 +24,20 @@ mod failure;
 mod fence;
 mod groups;
 mod handler;
+mod inquiries;
 mod operator;
 mod quotas;
 mod request;
 mod security;
 mod table;
 mod topics;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
-use shoal_groups::Coordinator;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, FencingToken, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
@@ -44,9 +46,10 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, ProducerIds, Produces, Recompressing};
+use crate::data::{Fetches, Lookups, Pace, ProduceQuota, Produces, Recompressing};
 use crate::fence::Point;
-use crate::groups::Inquiries;
+use crate::groups::Groups;
+use crate::transactions::{OffsetPermits, Transactions};
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
 
@@ -111,7 +114,6 @@ pub struct Api {
     logins: Logins,
     produces: Produces,
     pace: Pace,
-    producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
     missing_topics: MissingTopics,
@@ -123,7 +125,9 @@ pub struct Api {
     /// The requests that go to their handlers once their clients are shown to be there.
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
-    groups: Inquiries,
+    groups: Groups,
+    transactions: Transactions,
+ offset_permits: OffsetPermits,
 }
 
 impl Api {
@@ -140,7 +144,6 @@ impl Api {
             logins: Logins::new(policy),
             produces: Produces::default(),
             pace: Pace::default(),
-            producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
             missing_topics: MissingTopics::default(),
@@ -150,7 +153,9 @@ impl Api {
             gate: Gate::default(),
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
-            groups: Inquiries::new(seed),
+            groups: Groups::new(seed),
+transactions: Transactions::default(),
+offset_permits: OffsetPermits::new(seed),
         }
     }
 
@@ -262,6 +267,7 @@ impl Api {
             None => handler.handle(self, Call { now, replicas, to }),
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
+        self.transactions.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.forwarded_requests.answer_at_once(connection, replicas.image(), &mut self.connections);
     }
 
@@ -312,6 +318,7 @@ impl Api {
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
+        self.transactions.coordinator.handle_image(replicas.image());
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
@@ -352,7 +359,8 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
-        self.groups.begin_poll();
+        self.groups.inquiries.begin_poll();
+self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
         while let Some((connection, present)) = self.connections.next_present(now.at) {
@@ -361,6 +369,8 @@ impl Api {
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
+            self.poll_offset_permits(now, replicas);
+self.transactions.poll(now, replicas, &mut self.connections);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
             if !self.take_notices(now, replicas) {
@@ -398,6 +408,8 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
+self.transactions.deadline(),
+self.offset_permits.deadline(),
         ])
     }
 
@@ -418,20 +430,27 @@ impl Api {
         let mut any = false;
         while let Some(notice) = replicas.next_notice() {
             any = true;
-            let coordinator = &mut self.groups.coordinator;
+            let (groups, transactions) = (&mut self.groups.coordinator, &mut self.transactions.coordinator);
             match notice {
-                Notice::Written(waiter, outcome) if Coordinator::owns(waiter) => {
-                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                Notice::Written(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
+                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
-                Notice::Confirmed(waiter, outcome) => {
-                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                Notice::Confirmed(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
+                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                }
+                Notice::Written(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
+                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                }
+                Notice::Confirmed(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
+                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Written(waiter, outcome) => {
                     self.handle_written(now, waiter, outcome, replicas);
                 }
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
-                    coordinator.handle_elected(replicas.image(), id);
+                    groups.handle_elected(now, replicas.image(), id);
+transactions.handle_elected(now, replicas.image(), id);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
@@ -440,7 +459,8 @@ impl Api {
                     self.wake(id);
                 }
                 Notice::Deposed(id) => {
-                    coordinator.handle_deposed(id);
+                    groups.handle_deposed(id);
+transactions.handle_deposed(id);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);
                 }

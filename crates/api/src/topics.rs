@@ -82,13 +82,21 @@ pub(crate) fn find_all<'a>(
         .collect()
 }
 
+/// Ordered partitions, as topics with their indexes. Deleted topics are left out.
+pub(crate) fn by_topic(image: &Image, partitions: impl IntoIterator<Item = PartitionId>) -> Vec<(&Topic, Vec<i32>)> {
+    let partitions = Vec::from_iter(partitions);
+    let runs = partitions.chunk_by(|a, b| a.topic == b.topic);
+    runs.filter_map(|run| Some((image.topic(run[0].topic)?, run.iter().map(|id| id.index as i32).collect())))
+        .collect()
+}
+
 pub(crate) fn name_of(topic: &Topic) -> TopicName {
     TopicName(topic.name.clone().into())
 }
 
 /// Whether only brokers may write to it.
 pub(crate) fn is_internal(name: &str) -> bool {
-    name == shoal_groups::TOPIC
+    Topic::is_internal(name)
 }
 
 pub(crate) fn refuse_internal(topic: &Topic) -> Result<(), Failure> {

@@ -64,6 +64,11 @@ impl Topic {
     pub const LONGEST_NAME: usize = 249;
     pub const MOST_PARTITIONS: u32 = 200_000;
 
+    /// Whether the brokers create it themselves, and only they write to it.
+    pub fn is_internal(name: &str) -> bool {
+        [Self::OF_GROUPS, Self::OF_TRANSACTIONS].contains(&name)
+    }
+
     pub fn is_legal_name(name: &str) -> bool {
         let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
         !matches!(name, "" | "." | "..") && name.len() <= Self::LONGEST_NAME && name.chars().all(is_legal)
@@ -71,7 +76,7 @@ impl Topic {
 
     /// Whether its partitions gain copies, up to the default, as the cluster grows.
     pub fn widens(&self) -> bool {
-        self.began_narrow || self.name == Self::OF_GROUPS
+        self.began_narrow || Self::is_internal(&self.name)
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

@@ -1,4 +1,4 @@
-//! UpdateFeatures, which raises the cluster version. That is Shoal's only feature.
+//! UpdateFeatures, which raises the cluster version. No other feature can be changed.
 
 use shoal_base::Version;
 use shoal_kafka_codec::ErrorCode;
@@ -42,7 +42,7 @@ impl Handler for UpdateFeaturesRequest {
 fn wanted(updates: &[FeatureUpdateKey]) -> Result<Version, Failure> {
     let invalid = |message| Failure::new(ErrorCode::InvalidUpdateVersion, message);
     if updates.is_empty() || updates.iter().any(|update| &*update.feature != Version::FEATURE) {
-        return Err(invalid(format!("Shoal's only feature is {}.", Version::FEATURE)));
+        return Err(invalid(format!("The only feature that can be changed is {}.", Version::FEATURE)));
     }
     let [FeatureUpdateKey { max_version_level: level, .. }] = updates else { return Err(named_twice()) };
     u8::try_from(*level).map(Version).map_err(|_| invalid(format!("There is no cluster version {level}.")))

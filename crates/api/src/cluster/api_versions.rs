@@ -11,6 +11,8 @@ use crate::handler::{Call, Handler};
 use crate::{Api, supported_versions, table};
 
 const FEATURES_SINCE: i16 = 3;
+/// Clients that know of KIP-890 use it only if this is finalized.
+const TRANSACTION_VERSION: (&str, i16) = ("transaction.version", 2);
 
 impl Handler for ApiVersionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -60,6 +62,11 @@ fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active:
         .with_min_version_level(active.0.into())
         .with_max_version_level(active.0.into());
     (response.supported_features, response.finalized_features) = (vec![supported], vec![finalized]);
+    if active >= Version::SECOND {
+        let (name, level) = TRANSACTION_VERSION;
+        response.supported_features.push(SupportedFeatureKey::default().with_name(name.into()).with_min_version(level).with_max_version(level));
+        response.finalized_features.push(FinalizedFeatureKey::default().with_name(name.into()).with_min_version_level(level).with_max_version_level(level));
+    }
     // It only rises, so it can be its own epoch.
     response.finalized_features_epoch = active.0.into();
 }

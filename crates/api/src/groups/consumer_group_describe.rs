@@ -9,7 +9,7 @@ use shoal_kafka_codec::messages::{ConsumerGroupDescribeRequest, ConsumerGroupDes
 use shoal_metadata::{Image, Operation};
 
 use super::consumer_group_heartbeat::STEPPED_OUT;
-use super::inquiries::Answered;
+use super::questions::Answered;
 use super::{by_topic, each_once, name_of_state, operations};
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};

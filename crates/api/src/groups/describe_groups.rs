@@ -5,7 +5,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use shoal_kafka_codec::messages::{DescribeGroupsRequest, DescribeGroupsResponse};
 
-use super::inquiries::Answered;
+use super::questions::Answered;
 use super::{DEAD, each_once, name_of_state, operations};
 use crate::Api;
 use crate::failure::{Failure, Outcome};

@@ -1,14 +1,12 @@
-//! FindCoordinator. The first use of any group creates the topic that they all live in.
+//! FindCoordinator. The first use of any group, or of any transactional id, creates the topic that they all live in.
 
-use shoal_groups::{TOPIC, home_of};
+use shoal_base::Version;
 use shoal_kafka_codec::messages::find_coordinator_response::Coordinator;
 use shoal_kafka_codec::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
-use shoal_replication::Replicas;
 
 use crate::Api;
-use crate::connections::Responder;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -19,17 +17,29 @@ const NOBODY: BrokerId = BrokerId(-1);
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
-        let kind = self.key_type;
+        let (kind, image) = (self.key_type, replicas.image());
+        let mut find = |topic, key: &str| {
+            let home = shoal_coordinator::home_of(image, topic, key);
+            if home.is_none() {
+                api.forwarded_requests.create_unasked(topic, || shoal_coordinator::creation(topic));
+            }
+            let leader = home.and_then(|home| image.broker(replicas.leader_of(home)?.0));
+            let found = leader.filter(|leader| leader.is_live()).and_then(|it| Some((it, it.endpoint(to.listener)?)));
+            found.ok_or(ErrorCode::CoordinatorNotAvailable.into())
+        };
         let mut answer = |key: StrBytes| {
             let found = match kind {
-                GROUP => find(replicas, &to, &key),
-                _ => Err(unsupported(kind, to.header.version)),
+                GROUP => {
+                    let right = to.rights.on_group(image, Operation::Describe, &key);
+                    right.map_err(Failure::from).and_then(|()| find(shoal_groups::TOPIC, &key))
+                }
+                TRANSACTION if image.version < Version::SECOND => Err(version_too_low(to.header.version)),
+                TRANSACTION => {
+                    let right = to.rights.on_transactional_id(image, Operation::Describe, &key);
+                    right.map_err(Failure::from).and_then(|()| find(shoal_transactions::TOPIC, &key))
+                }
+                _ => Err(Failure::new(ErrorCode::UnsupportedVersion, "Shoal has no share groups.")),
             };
-            if found.code() == ErrorCode::CoordinatorNotAvailable.code()
-                && replicas.image().topic_named(TOPIC).is_none()
-            {
-                api.forwarded_requests.create_unasked(TOPIC, shoal_groups::creation);
-            }
             describe(found).with_key(key)
         };
         let response = FindCoordinatorResponse::default();
@@ -45,27 +55,10 @@ impl Handler for FindCoordinatorRequest {
 }
 
 /// Not an error that clients retry, or they would wait for ever.
-fn unsupported(kind: i8, version: i16) -> Failure {
-    let code = match (kind, version) {
-        // Librdkafka, which asks in these versions, retries all but this. Java would drop the message that comes with it.
-        (TRANSACTION, ..=2) => ErrorCode::TransactionalIdAuthorizationFailed,
-        _ => ErrorCode::UnsupportedVersion,
-    };
-    Failure::new(code, "Shoal has no transactions or share groups: set no transactional.id.")
-}
-
-fn find<'a>(
-    replicas: &'a Replicas,
-    to: &Responder,
-    group: &str,
-) -> Result<(&'a Broker, &'a Endpoint), Failure> {
-    let image = replicas.image();
-    to.rights.on_group(image, Operation::Describe, group)?;
-    let leader = home_of(image, group).and_then(|home| image.broker(replicas.leader_of(home)?.0));
-    Ok(leader
-        .filter(|leader| leader.is_live())
-        .and_then(|it| Some((it, it.endpoint(to.listener)?)))
-        .ok_or(ErrorCode::CoordinatorNotAvailable)?)
+fn version_too_low(version: i16) -> Failure {
+    // Librdkafka, which asks in versions up to 2, retries all but the first. Java would drop the message that comes with it.
+    let code = if version <= 2 { ErrorCode::TransactionalIdAuthorizationFailed } else { ErrorCode::UnsupportedVersion };
+    Failure::new(code, format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::SECOND))
 }
 
 fn describe(found: Result<(&Broker, &Endpoint), Failure>) -> Coordinator {

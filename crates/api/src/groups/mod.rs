@@ -5,28 +5,29 @@ mod consumer_group_heartbeat;
 mod delete_groups;
 mod describe_groups;
 mod find_coordinator;
-mod inquiries;
 mod list_groups;
 mod membership;
 mod offset_commit;
 mod offset_delete;
 mod offset_fetch;
+mod questions;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_base::PartitionId;
 use shoal_groups::{Caller, Client, Refusal, State};
 use shoal_kafka_codec::messages::GroupId;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::{Image, ResourceKind, Topic};
+use shoal_metadata::{Image, ResourceKind};
 
 use crate::Api;
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::security::Rights;
+use crate::topics::by_topic;
 
-pub(crate) use inquiries::Inquiries;
+pub(crate) use offset_commit::position;
+pub(crate) use questions::{Groups, partition_code};
 
 /// A request along with its client's name for itself.
 pub(crate) struct Signed<R> {
@@ -42,7 +43,7 @@ impl Api {
 }
 
 /// A negative epoch is an outsider's.
-fn caller(member: &str, instance: &Option<StrBytes>, epoch: i32) -> Caller {
+pub(crate) fn caller(member: &str, instance: &Option<StrBytes>, epoch: i32) -> Caller {
     Caller { member: member.to_owned(), instance: owned(instance), epoch: (epoch >= 0).then_some(epoch) }
 }
 
@@ -59,14 +60,6 @@ fn each_once(mut groups: Vec<GroupId>) -> Vec<GroupId> {
     let mut seen = BTreeSet::new();
     groups.retain(|group| seen.insert(group.clone()));
     groups
-}
-
-/// Ordered partitions, as topics with their indexes. Deleted topics are left out.
-fn by_topic(image: &Image, partitions: impl IntoIterator<Item = PartitionId>) -> Vec<(&Topic, Vec<i32>)> {
-    let partitions = Vec::from_iter(partitions);
-    let runs = partitions.chunk_by(|a, b| a.topic == b.topic);
-    runs.filter_map(|run| Some((image.topic(run[0].topic)?, run.iter().map(|id| id.index as i32).collect())))
-        .collect()
 }
 
 /// For a response's field of that name, which is left at its default unless the client has `asked`.

@@ -2,15 +2,14 @@
 
 use shoal_base::PartitionId;
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
-use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use shoal_metadata::{Operation, Topic};
 
-use super::inquiries::partition_code;
+use super::questions::partition_code;
 use super::{caller, owned};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
@@ -22,8 +21,9 @@ impl Handler for OffsetCommitRequest {
         let (mut positions, mut errors) = (Committed::new(), Vec::new());
         for asked in &request.topics {
             let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
-            for partition in &asked.partitions {
-                let checked = topic.and_then(|topic| position(topic, partition));
+            for it in &asked.partitions {
+                let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
+                let checked = topic.and_then(|topic| position(topic, it.partition_index, offset, epoch, &it.committed_metadata));
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
             }
         }
@@ -47,14 +47,11 @@ impl Handler for OffsetCommitRequest {
     }
 }
 
-fn position(
-    topic: &Topic,
-    asked: &OffsetCommitRequestPartition,
-) -> Result<(PartitionId, Position), ErrorCode> {
-    let id = topics::partition_of(topic, asked.partition_index)?;
-    let note = owned(&asked.committed_metadata).unwrap_or_default();
+pub(crate) fn position(topic: &Topic, index: i32, offset: i64, leader_epoch: i32, note: &Option<StrBytes>) -> Result<(PartitionId, Position), ErrorCode> {
+    let id = topics::partition_of(topic, index)?;
+    let note = owned(note).unwrap_or_default();
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);
     }
-    Ok((id, Position { offset: asked.committed_offset, leader_epoch: asked.committed_leader_epoch, note }))
+    Ok((id, Position { offset, leader_epoch, note }))
 }

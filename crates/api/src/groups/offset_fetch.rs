@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use shoal_groups::{Answer, Committed, Position, Question};
+use shoal_groups::{Answer, Partitions, Position, Question};
+use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use shoal_kafka_codec::messages::offset_fetch_response::*;
 use shoal_kafka_codec::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use shoal_metadata::{Image, Operation};
 
-use super::inquiries::{Answered, partition_code};
+use super::questions::{Answered, partition_code};
 use super::{by_topic, caller};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
@@ -21,7 +22,7 @@ const MOST_UNKNOWN: usize = 20_000;
 
 impl Handler for OffsetFetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let version = call.to.header.version;
+        let (version, is_stable) = (call.to.header.version, self.require_stable);
         let mut groups = if version >= 8 { self.groups } else { vec![only_group(*self)] };
         let mut seen = BTreeSet::new();
         groups.retain(|group| seen.insert(group.group_id.clone()));
@@ -38,7 +39,7 @@ impl Handler for OffsetFetchRequest {
             let groups = groups
                 .into_iter()
                 .zip(answers)
-                .map(|(asked, answer)| group(image, &rights, asked, answer, version));
+                .map(|(asked, answer)| group(image, &rights, asked, answer, version, is_stable));
             let mut groups = Vec::from_iter(groups);
             match version {
                 8.. => OffsetFetchResponse::default().with_groups(groups),
@@ -68,19 +69,21 @@ fn group(
     asked: OffsetFetchRequestGroup,
     answer: Answered,
     version: i16,
+    requires_stable: bool,
 ) -> OffsetFetchResponseGroup {
     let code = answer.code();
     let response = OffsetFetchResponseGroup::default().with_group_id(asked.group_id).with_error_code(code);
-    let committed = match answer {
-        Ok(Answer::Offsets(committed)) => committed,
+    let (committed, unstable) = match answer {
+        Ok(Answer::Offsets(committed, pending)) if requires_stable => (committed, pending),
+Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
         // Version 1 can tell of an error only partition by partition.
-        _ if version < 2 => Committed::new(),
+        _ if version < 2 => Default::default(),
         _ => return response,
     };
     let named = match asked.topics {
         Some(named) => Vec::from_iter(named.into_iter().map(|topic| (topic.name, topic.partition_indexes))),
         None => {
-            let all = by_topic(image, committed.keys().copied()).into_iter();
+            let all = by_topic(image, Partitions::from_iter(committed.keys().chain(&unstable).copied())).into_iter();
             all.filter(|(topic, _)| rights.sees(image, topic))
                 .map(|(topic, indexes)| (topics::name_of(topic), indexes))
                 .collect()
@@ -92,13 +95,14 @@ fn group(
         let topic = rights.topic(image, Operation::Describe, &name);
         let partitions = indexes.into_iter().filter_map(|index| {
             let id = topic.and_then(|topic| topics::partition_of(topic, index)).ok();
-            let position = id.and_then(|id| committed.get(&id));
+            let is_unstable = id.is_some_and(|id| unstable.contains(&id));
+let position = id.and_then(|id| committed.get(&id)).filter(|_| !is_unstable);
             let repeated = id.is_some_and(|id| !told.insert(id));
             (!repeated).then(|| {
                 let epoch = id.and_then(|id| image.partition(id)).map_or(-1, |partition| partition.epoch.0);
                 partition(position, epoch)
                     .with_partition_index(index)
-                    .with_error_code(partition_code(code, hidden))
+                    .with_error_code(partition_code(code, hidden.or(is_unstable.then_some(ErrorCode::UnstableOffsetCommit))))
             })
         });
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)

@@ -52,9 +52,10 @@ passed!(ApiVersionsRequest, TooNew, SaslHandshakeRequest, SaslAuthenticateReques
 passed!(Produce, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, DeleteRecordsRequest);
 passed!(MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
 passed!(CreateTopicsRequest, CreatePartitionsRequest, DeleteTopicsRequest);
+passed!(DescribeTransactionsRequest, ListTransactionsRequest);
 passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequest);
 
-// These go through `Inquiries`, which lets no question reach a group without the right that it needs.
+// These go through `Groups`, which lets no question reach a group without the right that it needs.
 passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
 passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest);
 passed!(OffsetFetchRequest, OffsetDeleteRequest);
@@ -148,10 +149,37 @@ impl Guarded for ElectLeadersRequest {
     }
 }
 
+/// A request that needs the right to write under its transactional id, and how it is refused. Its handler asks about the
+/// topics and the group that it names.
+macro_rules! on_transactional_id {
+    ($request:ty, $id:ident, $response:expr) => {
+        impl Guarded for $request {
+            fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
+                let response: fn(&Self, i16) -> <Self as shoal_kafka_codec::Request>::Response = $response;
+                unless(rights.on_transactional_id(image, Write, &self.$id), |code| response(self, code))
+            }
+        }
+    };
+}
+
+on_transactional_id!(AddPartitionsToTxnRequest, v3_and_below_transactional_id, |request, code| {
+    crate::transactions::added(&request.v3_and_below_topics, std::iter::repeat(code))
+});
+on_transactional_id!(AddOffsetsToTxnRequest, transactional_id, |_, code| {
+    AddOffsetsToTxnResponse::default().with_error_code(code)
+});
+on_transactional_id!(EndTxnRequest, transactional_id, |_, code| EndTxnResponse::default().with_error_code(code));
+on_transactional_id!(TxnOffsetCommitRequest, transactional_id, |request, code| {
+    crate::transactions::offsets_committed(&request.topics, std::iter::repeat(code))
+});
+
 impl Guarded for InitProducerIdRequest {
     fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
-        let right =
-            if rights.writes_somewhere(image) { Ok(()) } else { rights.on_cluster(image, IdempotentWrite) };
+        let right = match &self.transactional_id {
+            Some(id) => rights.on_transactional_id(image, Write, id),
+            None if rights.writes_somewhere(image) => Ok(()),
+            None => rights.on_cluster(image, IdempotentWrite),
+        };
         unless(right, |code| InitProducerIdResponse::default().with_error_code(code).with_producer_epoch(-1))
     }
 }

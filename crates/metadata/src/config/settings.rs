@@ -49,6 +49,8 @@ pub struct Settings {
     /// Of a member in the newer protocol. `None` while it is the default, which the simulator may shorten.
     pub consumer_session: Option<Duration>,
     pub offsets_retention: Duration,
+    pub longest_transaction: Duration,
+    pub transactional_id_expiry: Duration,
     pub retention_grace: Option<Duration>,
     pub longest_gathering: Duration,
     pub longest_congested_gathering: Duration,
@@ -92,6 +94,8 @@ impl Default for Settings {
             longest_session: Duration::from_mins(30),
             consumer_session: None,
             offsets_retention: Duration::from_mins(10_080),
+            longest_transaction: Duration::from_mins(15),
+ transactional_id_expiry: Duration::from_hours(7 * 24),
             retention_grace: Retention::default().grace,
             longest_gathering: Duration::from_micros(1500),
             longest_congested_gathering: Duration::from_millis(4),
@@ -130,9 +134,9 @@ impl Settings {
         self.defaults_of(topic)?.given.get(key.name).map(String::as_str)
     }
 
-    /// The brokers' own topic inherits nothing: a default that suits an application's records must not cost groups their offsets.
+    /// The brokers' own topics inherit nothing: a default that suits an application's records must not cost groups their offsets.
     pub(crate) fn defaults_of(&self, topic: &str) -> Option<&TopicConfig> {
-        (topic != Topic::OF_GROUPS).then_some(&self.topic_defaults)
+        (!Topic::is_internal(topic)).then_some(&self.topic_defaults)
     }
 
     /// For a topic that is created without a count, where the cluster has that many brokers.
@@ -236,6 +240,20 @@ impl Settings {
                 between(value, 1, i32::MAX as u64)
                     .map(|minutes| settings.offsets_retention = Duration::from_mins(minutes))
             },
+        },
+        ConfigKey {
+            name: "transaction.max.timeout.ms",
+            kind: Int,
+            default: "900000",
+            doc: "The longest transaction.timeout.ms that a producer may ask for. An open transaction holds up read_committed consumers for that long.",
+            set: |settings, value| session(value, 1).map(|time| settings.longest_transaction = time),
+        },
+        ConfigKey {
+            name: "transactional.id.expiration.ms",
+            kind: Int,
+            default: "604800000",
+            doc: "How long a transactional id is kept after its last transaction. A change holds from the id's next use.",
+            set: |settings, value| session(value, 1).map(|time| settings.transactional_id_expiry = time),
         },
         // Gains the room that a backfill takes, up to a whole retention sooner, as in Kafka. It is off because a
         // producer whose clock is behind, or brokers whose clocks are all ahead, make new records look like a backfill.

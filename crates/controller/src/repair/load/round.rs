@@ -85,7 +85,7 @@ impl<'a> Round<'a> {
         let tolerance = if reach == Reach::Major { TOLERANCE } else { TOLERANCE_FOR_MINOR };
         let mut candidates = Vec::new();
         // A group's new coordinator has to load it, and gives every member a whole session, even one that is dead.
-        for topic in image.topics().filter(|topic| topic.name != Topic::OF_GROUPS) {
+        for topic in image.topics().filter(|topic| !Topic::is_internal(&topic.name)) {
             for ((id, partition), sample) in topic.partitions().zip(samples.of_topic(topic.id)) {
                 let (weight, preferred) = (sample.average, partition.preferred().broker);
                 let is_at_rest = partition.leader == Some(preferred)

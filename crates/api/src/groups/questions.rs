@@ -1,0 +1,139 @@
+//! Puts a request's questions to the coordinator of groups, each under the right that it needs.
+
+use shoal_base::{Moment, Now, earliest};
+use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender};
+use shoal_kafka_codec::{Encodable, ErrorCode};
+use shoal_metadata::{Image, Operation};
+use shoal_replication::Replicas;
+
+use crate::ConnectionId;
+use crate::connections::Connections;
+use crate::failure::Failure;
+use crate::handler::Call;
+use crate::inquiries::{Inquiries, Parts};
+
+/// A group up to this size is always answered, if it is the first that a request names.
+const SMALL_GROUP_BYTES: usize = 64 << 10;
+
+/// A question for a group, unless it has already been refused.
+pub(crate) type Part<'a> = Result<(&'a str, Question), Failure>;
+pub(crate) type Answered = Result<Answer, Failure>;
+
+pub(crate) struct Groups {
+    pub coordinator: Coordinator,
+    /// Of the request that is being handled.
+    pub sender: Sender,
+    pub inquiries: Inquiries<Answer>,
+}
+
+impl Groups {
+    pub fn new(seed: u64) -> Self {
+        Self { coordinator: Coordinator::new(seed), sender: Sender::default(), inquiries: Inquiries::default() }
+    }
+
+    pub fn ask_one<R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        part: Part<'_>,
+        response: impl FnOnce(&Image, Answered) -> R + Send + 'static,
+    ) {
+        self.ask(call, [part], |image, mut answers| response(image, answers.remove(0)));
+    }
+
+    /// Responds once every part has its answer. They are given in the order of the parts.
+    pub(super) fn ask<'a, R: Encodable>(
+        &mut self,
+        Call { now, replicas, to }: Call<'_>,
+        questions: impl IntoIterator<Item = Part<'a>>,
+        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+    ) {
+        let (rights, account, image) = (to.rights.clone(), to.rights.account(), replicas.image());
+        let put = |parts: &mut Parts<Answer>| {
+            for part in questions {
+                let allowed = |(group, question)| {
+                    rights.on_group(image, need(&question), group)?;
+                    let is_modest = || {
+                        matches!(question, Question::Heartbeat(_))
+                            || parts.is_empty() && self.coordinator.bytes_of(image, group) <= SMALL_GROUP_BYTES
+                    };
+                    if parts.is_busy() && !is_modest() {
+                        return Err(Refusal::Busy.into());
+                    }
+                    Ok((group, question))
+                };
+                match part.and_then(allowed) {
+                    Ok((group, question)) => {
+                        let asked = Asked { ticket: parts.ticket(), account, sender: self.sender, group, question };
+                        parts.charge(self.coordinator.ask(now, replicas, asked));
+                    }
+                    Err(failure) => parts.refuse(failure),
+                }
+            }
+        };
+        self.inquiries.begin(to, put, |image, answers, to, connections| connections.respond(to, &response(image, answers)));
+    }
+
+    /// Responds with an answer from each shard.
+    pub(super) fn list<R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+    ) {
+        let put = |parts: &mut Parts<Answer>| {
+            if parts.is_busy() {
+                return parts.refuse(Refusal::Busy.into());
+            }
+            let bytes = self.coordinator.list(call.replicas, || parts.ticket());
+            parts.charge(bytes);
+        };
+        self.inquiries.begin(call.to, put, |image, answers, to, connections| connections.respond(to, &response(image, answers)));
+    }
+
+    /// See [`Inquiries::answer_at_once`].
+    pub fn answer_at_once(&mut self, connection: ConnectionId, image: &Image, connections: &mut Connections) {
+        self.take_answers();
+        self.inquiries.answer_at_once(connection, image, connections);
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.coordinator.poll(now, replicas);
+        while let Some((connection, doubt)) = self.coordinator.next_doubt() {
+            let connection = ConnectionId(connection);
+            if let Some(probe) = connections.fence(connection).map(|fence| fence.probe_for_offsets(doubt)) {
+                connections.probe(connection, probe);
+            }
+        }
+        self.take_answers();
+        self.inquiries.poll(replicas.image(), connections);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.coordinator.deadline(), self.inquiries.deadline()])
+    }
+
+    fn take_answers(&mut self) {
+        while let Some((ticket, outcome)) = self.coordinator.next_answer() {
+            self.inquiries.handle_answer(ticket, outcome.map_err(Failure::from));
+        }
+    }
+}
+
+/// On the group.
+fn need(question: &Question) -> Operation {
+    match question {
+        Question::Describe | Question::Offsets(..) => Operation::Describe,
+        Question::Delete | Question::DeleteOffsets(_) => Operation::Delete,
+        Question::Join(_)
+        | Question::Sync(_)
+        | Question::Heartbeat(_)
+        | Question::Leave(_)
+        | Question::Beat(_)
+        | Question::Commit(..) | Question::CommitInTransaction(..) => Operation::Read,
+    }
+}
+
+/// The code for one partition of a request about offsets. The group's refusal comes first, because a broker
+/// that is not the coordinator may merely not have heard of the topic.
+pub(crate) fn partition_code(group_code: i16, own: Option<ErrorCode>) -> i16 {
+    own.filter(|_| group_code == 0).map_or(group_code, |error| error.code())
+}
