@@ -94,7 +94,13 @@ impl<A> Inquiries<A> {
         put: impl FnOnce(&mut Parts<A>),
         finish: impl FnOnce(&Image, Vec<Result<A, Failure>>, Responder, &mut Connections) + Send + 'static,
     ) {
-        let key = self.open.insert(Inquiry { to, parts: 0, bytes: 0, answers: BTreeMap::new(), finish: Box::new(finish) });
+        let key = self.open.insert(Inquiry {
+            to,
+            parts: 0,
+            bytes: 0,
+            answers: BTreeMap::new(),
+            finish: Box::new(finish),
+        });
         put(&mut Parts { inquiry: &mut self.open[key], key, all_bytes: &mut self.bytes });
         self.complete.extend(self.open[key].is_complete().then_some(key));
     }

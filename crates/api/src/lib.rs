@@ -46,12 +46,12 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, ProduceQuota, Produces, Recompressing};
+use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::Point;
 use crate::groups::Groups;
-use crate::transactions::{OffsetPermits, Transactions};
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
+use crate::transactions::{OffsetPermits, Transactions};
 
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
@@ -113,6 +113,7 @@ pub struct Api {
     connections: Connections,
     logins: Logins,
     produces: Produces,
+    participant: Participant,
     pace: Pace,
     fetches: Fetches,
     lookups: Lookups,
@@ -127,7 +128,7 @@ pub struct Api {
     forwarded_requests: ForwardedRequests,
     groups: Groups,
     transactions: Transactions,
- offset_permits: OffsetPermits,
+    offset_permits: OffsetPermits,
 }
 
 impl Api {
@@ -143,6 +144,7 @@ impl Api {
             connections: Connections::default(),
             logins: Logins::new(policy),
             produces: Produces::default(),
+            participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
@@ -154,8 +156,8 @@ impl Api {
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
             groups: Groups::new(seed),
-transactions: Transactions::default(),
-offset_permits: OffsetPermits::new(seed),
+            transactions: Transactions::default(),
+            offset_permits: OffsetPermits::new(seed),
         }
     }
 
@@ -209,7 +211,7 @@ offset_permits: OffsetPermits::new(seed),
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
-            probe = fence.begin(point, &request, replicas.image().fences.forgotten());
+            probe = fence.begin(point, &request);
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
@@ -307,7 +309,8 @@ offset_permits: OffsetPermits::new(seed),
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
+    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
+        self.participant.permits.handle_image(now, replicas);
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -360,17 +363,18 @@ offset_permits: OffsetPermits::new(seed),
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
         self.groups.inquiries.begin_poll();
-self.transactions.inquiries.begin_poll();
+        self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
         while let Some((connection, present)) = self.connections.next_present(now.at) {
             self.resume(now, connection, present, replicas);
         }
+        self.poll_participant(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
             self.poll_offset_permits(now, replicas);
-self.transactions.poll(now, replicas, &mut self.connections);
+            self.transactions.poll(now, replicas, &mut self.connections);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
             if !self.take_notices(now, replicas) {
@@ -404,12 +408,13 @@ self.transactions.poll(now, replicas, &mut self.connections);
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
+            self.participant.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
-self.transactions.deadline(),
-self.offset_permits.deadline(),
+            self.transactions.deadline(),
+            self.offset_permits.deadline(),
         ])
     }
 
@@ -428,6 +433,10 @@ self.offset_permits.deadline(),
     /// Whether there were any.
     fn take_notices(&mut self, now: Now, replicas: &mut Replicas) -> bool {
         let mut any = false;
+        while let Some((from, message)) = replicas.next_transaction() {
+            any = true;
+            self.handle_transaction_message(now, from, message, replicas);
+        }
         while let Some(notice) = replicas.next_notice() {
             any = true;
             let (groups, transactions) = (&mut self.groups.coordinator, &mut self.transactions.coordinator);
@@ -441,8 +450,11 @@ self.offset_permits.deadline(),
                 Notice::Written(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
                     groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
-                Notice::Confirmed(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
+                Notice::Confirmed(waiter, outcome) => {
                     groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                }
+                Notice::Written(waiter, outcome) if Markers::owns(waiter) => {
+                    self.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas);
                 }
                 Notice::Written(waiter, outcome) => {
                     self.handle_written(now, waiter, outcome, replicas);
@@ -450,7 +462,8 @@ self.offset_permits.deadline(),
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
                     groups.handle_elected(now, replicas.image(), id);
-transactions.handle_elected(now, replicas.image(), id);
+                    transactions.handle_elected(now, replicas.image(), id);
+                    self.participant.watch(now, id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
@@ -460,7 +473,8 @@ transactions.handle_elected(now, replicas.image(), id);
                 }
                 Notice::Deposed(id) => {
                     groups.handle_deposed(id);
-transactions.handle_deposed(id);
+                    transactions.handle_deposed(id);
+                    self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);
                 }

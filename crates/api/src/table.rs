@@ -56,6 +56,11 @@ static APIS: &[Entry] = &[
     entry::<DeleteRecordsRequest>(0..=2),
     entry::<InitProducerIdRequest>(0..=5),
     entry::<OffsetForLeaderEpochRequest>(2..=4),
+    // Later versions are for Kafka's brokers among themselves.
+    entry::<AddPartitionsToTxnRequest>(0..=3).since(Version::SECOND),
+    entry::<AddOffsetsToTxnRequest>(0..=4).since(Version::SECOND),
+    entry::<EndTxnRequest>(0..=5).since(Version::SECOND),
+    entry::<TxnOffsetCommitRequest>(0..=5).with_fields_up_to(LONGEST_TEXT).since(Version::SECOND),
     entry::<DescribeAclsRequest>(1..=3),
     entry::<CreateAclsRequest>(1..=3),
     entry::<DeleteAclsRequest>(1..=3),
@@ -78,7 +83,10 @@ static APIS: &[Entry] = &[
     entry::<UpdateFeaturesRequest>(0..=2),
     entry::<EnvelopeRequest>(0..=0).with_fields_up_to(LONGEST_BYTES),
     entry::<DescribeClusterRequest>(0..=2),
+    entry::<DescribeProducersRequest>(0..=0).since(Version::SECOND),
     entry::<UnregisterBrokerRequest>(0..=0),
+    entry::<DescribeTransactionsRequest>(0..=0).since(Version::SECOND),
+    entry::<ListTransactionsRequest>(0..=1).since(Version::SECOND),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
     entry::<ListConfigResourcesRequest>(0..=1),
@@ -97,6 +105,10 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    const fn since(self, since: Version) -> Self {
+        Self { since, ..self }
+    }
+
     const fn with_fields_up_to(self, longest_field: usize) -> Self {
         Self { longest_field, ..self }
     }

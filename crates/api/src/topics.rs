@@ -83,7 +83,10 @@ pub(crate) fn find_all<'a>(
 }
 
 /// Ordered partitions, as topics with their indexes. Deleted topics are left out.
-pub(crate) fn by_topic(image: &Image, partitions: impl IntoIterator<Item = PartitionId>) -> Vec<(&Topic, Vec<i32>)> {
+pub(crate) fn by_topic(
+    image: &Image,
+    partitions: impl IntoIterator<Item = PartitionId>,
+) -> Vec<(&Topic, Vec<i32>)> {
     let partitions = Vec::from_iter(partitions);
     let runs = partitions.chunk_by(|a, b| a.topic == b.topic);
     runs.filter_map(|run| Some((image.topic(run[0].topic)?, run.iter().map(|id| id.index as i32).collect())))

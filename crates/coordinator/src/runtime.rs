@@ -101,7 +101,12 @@ impl<S: Shard> Runtime<S> {
         if image.topic(id.topic).is_some_and(|topic| topic.name == S::TOPIC)
             && let Some(partition) = image.partition(id)
         {
-            let led = LedPartition::new(shared, now, Term { id, epoch: partition.epoch }, Stage::Loading { next: 0 });
+            let led = LedPartition::new(
+                shared,
+                now,
+                Term { id, epoch: partition.epoch },
+                Stage::Loading { next: 0 },
+            );
             if let Some(earlier) = self.led.insert(id.index, led) {
                 earlier.abandon(shared);
             }
@@ -200,7 +205,11 @@ impl<S: Shard> LedPartition<S> {
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());
             if batches.iter().try_for_each(|batch| self.restore(batch)).is_none() {
-                tracing::error!("partition {} of {} holds a record that this version cannot read", id.index, S::TOPIC);
+                tracing::error!(
+                    "partition {} of {} holds a record that this version cannot read",
+                    id.index,
+                    S::TOPIC
+                );
                 self.begin_anew(shared, now, Stage::Unreadable);
             }
         }
@@ -238,7 +247,11 @@ impl<S: Shard> LedPartition<S> {
     fn start_over(&mut self, shared: &mut S::Shared, now: Now, replicas: &Replicas) {
         mark!("coordinator: a shard starts over");
         let mib = replicas.leading(self.term.id).map_or(0, |leading| leading.log.bytes() >> 20);
-        self.begin_anew(shared, now, Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 });
+        self.begin_anew(
+            shared,
+            now,
+            Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 },
+        );
     }
 
     fn begin_anew(&mut self, shared: &mut S::Shared, now: Now, stage: Stage) {

@@ -103,7 +103,8 @@ impl Pending {
             return;
         }
         if self.overdue > cx.now() {
-            return _ = cx.wake_at(self.overdue);
+            cx.wake_at(self.overdue);
+return;
         }
         let open = self.entries.iter().map(|(&((id, number), _), entry)| (ProducerEpoch { id, epoch: entry.epoch }, number));
         for (producer, number) in BTreeSet::from_iter(open) {

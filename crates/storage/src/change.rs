@@ -42,8 +42,6 @@ pub(crate) enum Change {
     Expect(History),
     Provenance(Box<Provenance>),
     Adopt(Box<Transferred>),
-    /// Sets [`Log::waived_until`](crate::Log::waived_until).
-    Waive(Offset),
     /// Since version 10, for a log that has held transactions.
     RestartWith {
         start: Offset,

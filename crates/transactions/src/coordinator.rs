@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Ruling, TransactionMessage};
+use shoal_base::{
+    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Ruling,
+    TransactionMessage,
+};
 use shoal_coordinator::{Readiness, Runtime, Ticket};
 use shoal_metadata::Image;
 use shoal_replication::{Replicas, Waiter};
@@ -54,9 +57,12 @@ impl Coordinator {
         let (ticket, name) = (asked.ticket, asked.transactional_id);
         let longest = replicas.image().settings().longest_transaction;
         let home = home_of(replicas.image(), name);
-        let refusal = match (&asked.question, home.and_then(|id| self.runtime.shard_mut(replicas, id.index))) {
+        let refusal = match (&asked.question, home.and_then(|id| self.runtime.shard_mut(replicas, id.index)))
+        {
             _ if name.is_empty() || name.len() > LONGEST_ID => Refusal::InvalidId,
-            (Question::Init { timeout, .. }, _) if timeout.is_zero() || *timeout > longest => Refusal::InvalidTimeout,
+            (Question::Init { timeout, .. }, _) if timeout.is_zero() || *timeout > longest => {
+                Refusal::InvalidTimeout
+            }
             (_, Some((Readiness::Serving, shard))) => {
                 return shard.handle(&mut World { now, replicas, shared: &mut self.shared }, asked);
             }
@@ -88,7 +94,13 @@ impl Coordinator {
     }
 
     /// A leader's [`TransactionMessage::Ask`]. A producer id that is at home elsewhere is not this transactional id's.
-    pub fn handle_question(&mut self, now: Now, replicas: &Replicas, from: BrokerId, question: (u64, ProducerEpoch, PartitionId, &About)) {
+    pub fn handle_question(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        from: BrokerId,
+        question: (u64, ProducerEpoch, PartitionId, &About),
+    ) {
         let (serial, producer, partition, about) = question;
         match self.runtime.shard_mut(replicas, producer.home()) {
             Some((Readiness::Serving, shard)) => {

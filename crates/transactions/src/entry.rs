@@ -12,8 +12,11 @@ use crate::{Answer, Refusal};
 
 /// What it takes in memory beyond its name and its partitions.
 pub const ENTRY_BYTES: usize = 640;
-const MARKERS_AGAIN_AFTER: Threshold<Duration> =
-    threshold!("transactions: time until markers are sent again", Duration::from_millis(200), Duration::from_millis(20));
+const MARKERS_AGAIN_AFTER: Threshold<Duration> = threshold!(
+    "transactions: time until markers are sent again",
+    Duration::from_millis(200),
+    Duration::from_millis(20)
+);
 /// Then a producer that waits for markers is told to ask again.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
@@ -48,7 +51,18 @@ pub struct Entry {
 impl Entry {
     pub fn new(state: State) -> Self {
         let (connected, lapses) = (Moment::START, Moment::START);
-        Self { state, changed: 0, synced: 0, decided: 0, connected, waits: Vec::new(), lapses, save_at: None, resend_at: None, alarm: None }
+        Self {
+            state,
+            changed: 0,
+            synced: 0,
+            decided: 0,
+            connected,
+            waits: Vec::new(),
+            lapses,
+            save_at: None,
+            resend_at: None,
+            alarm: None,
+        }
     }
 
     pub fn bytes(&self, name: &str) -> usize {
@@ -56,7 +70,12 @@ impl Entry {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([Some(self.lapses), self.save_at, self.resend_at, self.waits.first().map(|&(until, _)| until)])
+        earliest([
+            Some(self.lapses),
+            self.save_at,
+            self.resend_at,
+            self.waits.first().map(|&(until, _)| until),
+        ])
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Ticket> {
@@ -106,8 +125,11 @@ impl Entry {
             if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
                 self.handle_marked(partition, self.decided);
             } else if let Some((leader, _)) = replicas.leader_of(partition) {
-                let markers = self.state.markers_for(partition).filter(|marker| marker.number <= self.decided);
-                shared.messages.push((leader, TransactionMessage::Mark { partition, markers: markers.collect() }));
+                let markers =
+                    self.state.markers_for(partition).filter(|marker| marker.number <= self.decided);
+                shared
+                    .messages
+                    .push((leader, TransactionMessage::Mark { partition, markers: markers.collect() }));
             }
         }
     }

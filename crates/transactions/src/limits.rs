@@ -10,6 +10,7 @@ pub const MOST_ENDINGS: Threshold<usize> = threshold!("transactions: unconfirmed
 /// While there are no more usual partitions than this, they keep those that the last transaction did not use.
 pub const FEW_USUAL: Threshold<usize> = threshold!("transactions: usual partitions that are kept", 128, 1);
 /// The highest that a producer is given, so that a marker can still fence it.
-pub const LAST_EPOCH: Threshold<usize> = threshold!("transactions: last epoch of a producer", i16::MAX as usize - 1, 3);
+pub const LAST_EPOCH: Threshold<usize> =
+    threshold!("transactions: last epoch of a producer", i16::MAX as usize - 1, 3);
 /// What the ids of one broker take, by their owners.
 pub type Room = Shares<{ 256 << 20 }>;

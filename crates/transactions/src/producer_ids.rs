@@ -20,6 +20,7 @@ impl ProducerIds {
 
     /// One by which a leader finds the coordinator, when all that it has is a batch in its log.
     pub fn next_at_home(&mut self, replicas: &Replicas, owner: ProducerOwner, home: u32) -> Option<i64> {
-        std::iter::from_fn(|| self.next(replicas, owner)).find(|&id| ProducerEpoch { id, epoch: 0 }.home() == home)
+        std::iter::from_fn(|| self.next(replicas, owner))
+            .find(|&id| ProducerEpoch { id, epoch: 0 }.home() == home)
     }
 }

@@ -19,10 +19,21 @@ pub struct Asked<'a> {
 pub enum Question {
     /// Fences whoever has the id, unless the asker says that it `was` somebody who has been fenced already. It is answered
     /// once every earlier transaction has its markers.
-    Init { owner: ProducerOwner, timeout: Duration, was: Option<ProducerEpoch> },
+    Init {
+        owner: ProducerOwner,
+        timeout: Duration,
+        was: Option<ProducerEpoch>,
+    },
     /// It is answered once these partitions have the markers of every earlier transaction.
-    Add { producer: ProducerEpoch, partitions: BTreeSet<PartitionId> },
-    End { producer: ProducerEpoch, commits: bool, flow: Flow },
+    Add {
+        producer: ProducerEpoch,
+        partitions: BTreeSet<PartitionId>,
+    },
+    End {
+        producer: ProducerEpoch,
+        commits: bool,
+        flow: Flow,
+    },
     Describe,
 }
 

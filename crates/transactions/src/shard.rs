@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold, TransactionMessage, decode, encode, mark, threshold};
+use shoal_base::{
+    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold,
+    TransactionMessage, decode, encode, mark, threshold,
+};
 use shoal_coordinator::{Term, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
 use shoal_replication::Replicas;
@@ -15,8 +18,11 @@ use crate::state::{Cause, Context, State};
 use crate::{Answer, Asked, Flow, Outcome, Question, Refusal, TOPIC};
 
 /// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
-const SAVE_WITHIN: Threshold<Duration> =
-    threshold!("transactions: time until a change is saved", Duration::from_secs(1), Duration::from_millis(5));
+const SAVE_WITHIN: Threshold<Duration> = threshold!(
+    "transactions: time until a change is saved",
+    Duration::from_secs(1),
+    Duration::from_millis(5)
+);
 /// A new coordinator keeps every id this long, whatever the date says.
 const SHORTEST_EXPIRY: Duration = Duration::from_hours(1);
 const LAPSE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -26,7 +32,11 @@ pub enum Output {
     Wait(Arc<str>, Wait),
     Message(BrokerId, TransactionMessage),
     /// The id's record has this change, and its decisions up to this number.
-    Saved { name: Arc<str>, change: u64, number: u64 },
+    Saved {
+        name: Arc<str>,
+        change: u64,
+        number: u64,
+    },
 }
 
 /// What a shard acts in.
@@ -74,7 +84,8 @@ impl Shard {
                 if ENTRY_BYTES + name.len() > world.shared.room.room(account) {
                     return Err(Refusal::Full);
                 }
-                let state = with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
+                let state =
+                    with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
                 self.enter(world, name.into(), Entry::new(state));
                 self.change(world, name, |_, cx| {
                     cx.must_sync = true;
@@ -108,12 +119,17 @@ impl Shard {
             }
         };
         let (name, Entry { state, .. }) = self.entries.get_key_value(name).expect("it has just been changed");
-        Ok(Output::Wait(name.clone(), Wait { ticket, producer: state.producer(), partitions, number: state.number() }))
+        Ok(Output::Wait(
+            name.clone(),
+            Wait { ticket, producer: state.producer(), partitions, number: state.number() },
+        ))
     }
 
     pub fn list(&mut self, ticket: Ticket) {
         let listed = self.entries.iter().map(|(name, entry)| (name.to_string(), entry.state.summary()));
-        self.turn.outputs.push(Output::Answer(ticket, Ok(Answer::Listed(self.term.id.index, listed.collect()))));
+        self.turn
+            .outputs
+            .push(Output::Answer(ticket, Ok(Answer::Listed(self.term.id.index, listed.collect()))));
     }
 
     /// A permit that rests on durable records alone goes out at once. Should we have been deposed, our successor sends the
@@ -144,7 +160,8 @@ impl Shard {
             }
         };
         let answer = TransactionMessage::Answer { serial, partition, ruling };
-        let is_of_users = || world.replicas.image().topic(partition.topic).is_some_and(|it| it.name != Topic::OF_GROUPS);
+        let is_of_users =
+            || world.replicas.image().topic(partition.topic).is_some_and(|it| it.name != Topic::OF_GROUPS);
         if is_durable && is_of_users() {
             mark!("transactions: a permit needs no write");
             world.shared.messages.push((from, answer));
@@ -153,9 +170,16 @@ impl Shard {
         }
     }
 
-    fn rule_on_overdue(&mut self, world: &mut World, producer: ProducerEpoch, partition: PartitionId) -> Ruling {
+    fn rule_on_overdue(
+        &mut self,
+        world: &mut World,
+        producer: ProducerEpoch,
+        partition: PartitionId,
+    ) -> Ruling {
         let Some(name) = self.by_producer.get(&producer.id).cloned() else { return Ruling::NotOpen };
-        match self.change(world, &name, |entry, cx| Ok(entry.state.take_up_overdue(cx, producer.id, partition))) {
+        match self
+            .change(world, &name, |entry, cx| Ok(entry.state.take_up_overdue(cx, producer.id, partition)))
+        {
             Ok(true) => Ruling::Pending,
             _ => Ruling::NotOpen,
         }
@@ -209,7 +233,12 @@ impl Shard {
     }
 
     /// Lets an entry act, and then brings the books up to date.
-    fn visit<T>(&mut self, world: &mut World, name: &str, act: impl FnOnce(&mut Entry, &mut World) -> T) -> Option<T> {
+    fn visit<T>(
+        &mut self,
+        world: &mut World,
+        name: &str,
+        act: impl FnOnce(&mut Entry, &mut World) -> T,
+    ) -> Option<T> {
         let name = self.entries.get_key_value(name)?.0.clone();
         let entry = self.entries.get_mut(&name)?;
         let (bytes, changed, was_open) = (entry.bytes(&name), entry.changed, entry.state.is_open());
@@ -284,17 +313,27 @@ impl Shard {
             entry.save_at = None;
             self.turn.records.push(world.unix_ms(), &&*name, Some(&encode(&entry.state)));
             if entry.changed != entry.synced {
-self.turn.outputs.push(Output::Saved { name, change: entry.changed, number: entry.state.number() });
-}
+                self.turn.outputs.push(Output::Saved {
+                    name,
+                    change: entry.changed,
+                    number: entry.state.number(),
+                });
+            }
         }
     }
 }
 
 /// Also says whether what `act` did must be synced.
-fn with_context<T>(world: &mut World, term: Term, room: usize, act: impl FnOnce(&mut Context) -> T) -> (T, bool) {
+fn with_context<T>(
+    world: &mut World,
+    term: Term,
+    room: usize,
+    act: impl FnOnce(&mut Context) -> T,
+) -> (T, bool) {
     let unix_ms = world.unix_ms();
     let new_id = &mut |owner| world.shared.producer_ids.next_at_home(world.replicas, owner, term.id.index);
-    let mut cx = Context { unix_ms, coordinator_epoch: term.epoch.0, room, new_id, must_sync: false, ended: None };
+    let mut cx =
+        Context { unix_ms, coordinator_epoch: term.epoch.0, room, new_id, must_sync: false, ended: None };
     let result = act(&mut cx);
     let Context { must_sync, ended, .. } = cx;
     let tally = &mut world.shared.tally;
@@ -360,11 +399,15 @@ impl shoal_coordinator::Shard for Shard {
             if entry.state.is_open() {
                 (entry.connected, entry.lapses) = (self.load_began, now.at + entry.state.time_left(unix_ms));
             } else {
-                let idle = Duration::from_millis(unix_ms.saturating_sub(entry.state.used_unix_ms).max(0).cast_unsigned());
+                let idle = Duration::from_millis(
+                    unix_ms.saturating_sub(entry.state.used_unix_ms).max(0).cast_unsigned(),
+                );
                 entry.lapses = now.at + expiry.saturating_sub(idle).max(expiry.min(SHORTEST_EXPIRY));
             }
             self.enter(world, name.clone(), entry);
-            self.visit(world, &name, |entry, world| entry.handle_decided(world.shared, now, replicas, entry.state.number()));
+            self.visit(world, &name, |entry, world| {
+                entry.handle_decided(world.shared, now, replicas, entry.state.number())
+            });
         }
     }
 
@@ -399,8 +442,8 @@ impl shoal_coordinator::Shard for Shard {
             }
             Output::Saved { name, change, number } => {
                 self.visit(world, &name, |entry, world| {
-entry.synced = change;
-entry.handle_decided(world.shared, now, replicas, number);
+                    entry.synced = change;
+                    entry.handle_decided(world.shared, now, replicas, number);
                 });
             }
         }

@@ -81,7 +81,12 @@ impl Context<'_> {
 }
 
 impl State {
-    pub fn new(cx: &mut Context, account: Account, owner: ProducerOwner, timeout: Duration) -> Result<Self, Refusal> {
+    pub fn new(
+        cx: &mut Context,
+        account: Account,
+        owner: ProducerOwner,
+        timeout: Duration,
+    ) -> Result<Self, Refusal> {
         let producer = cx.new_producer(owner)?;
         Ok(Self {
             account,
@@ -139,13 +144,20 @@ impl State {
         PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending)
     }
 
-    pub fn init(&mut self, cx: &mut Context, owner: ProducerOwner, timeout: Duration, was: Option<ProducerEpoch>) -> Result<(), Refusal> {
+    pub fn init(
+        &mut self,
+        cx: &mut Context,
+        owner: ProducerOwner,
+        timeout: Duration,
+        was: Option<ProducerEpoch>,
+    ) -> Result<(), Refusal> {
         match was {
             Some(was) if Some(was) == self.predecessor => return Ok(()),
             Some(was) if was != self.producer => return Err(Refusal::Fenced),
             _ => {}
         }
-        let successor = if owner.may_use(self.producer.id) { self.successor(cx)? } else { cx.new_producer(owner)? };
+        let successor =
+            if owner.may_use(self.producer.id) { self.successor(cx)? } else { cx.new_producer(owner)? };
         if self.may_be_open() {
             mark!("transactions: a new producer aborts its predecessor's transaction");
             self.decide(cx, Cause::Aborted, successor);
@@ -156,7 +168,13 @@ impl State {
         Ok(())
     }
 
-    pub fn add(&mut self, cx: &mut Context, producer: ProducerEpoch, partitions: &Partitions, flow: Flow) -> Result<(), Refusal> {
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        producer: ProducerEpoch,
+        partitions: &Partitions,
+        flow: Flow,
+    ) -> Result<(), Refusal> {
         self.check(producer)?;
         let new = Vec::from_iter(partitions.difference(&self.open).copied());
         if new.is_empty() {
@@ -199,7 +217,13 @@ impl State {
     }
 
     /// Gives what the producer is to go on as.
-    pub fn end(&mut self, cx: &mut Context, producer: ProducerEpoch, commits: bool, flow: Flow) -> Result<ProducerEpoch, Refusal> {
+    pub fn end(
+        &mut self,
+        cx: &mut Context,
+        producer: ProducerEpoch,
+        commits: bool,
+        flow: Flow,
+    ) -> Result<ProducerEpoch, Refusal> {
         let cause = if commits { Cause::Committed } else { Cause::Aborted };
         // A producer of the implicit flow cannot know whether a write has begun its transaction, or still will.
         let fences_writes = flow == Flow::Implicit && !commits;
@@ -247,7 +271,8 @@ impl State {
         self.usual.extend(written);
         self.number += 1;
         if !partitions.is_empty() {
-            let fence = ProducerEpoch { epoch: producer.epoch + i16::from(successor != producer), ..producer };
+            let fence =
+                ProducerEpoch { epoch: producer.epoch + i16::from(successor != producer), ..producer };
             let (commits, coordinator_epoch) = (cause == Cause::Committed, cx.coordinator_epoch);
             let marker = Marker { producer: fence, number: self.number, commits, coordinator_epoch };
             self.endings.push_back(Ending { marker, partitions });
@@ -270,7 +295,9 @@ impl State {
     fn check(&self, producer: ProducerEpoch) -> Result<(), Refusal> {
         match producer {
             _ if producer == self.producer => Ok(()),
-            _ if producer.id == self.producer.id || Some(producer) == self.predecessor => Err(Refusal::Fenced),
+            _ if producer.id == self.producer.id || Some(producer) == self.predecessor => {
+                Err(Refusal::Fenced)
+            }
             _ => Err(Refusal::UnknownProducer),
         }
     }
@@ -285,7 +312,10 @@ impl State {
 
     /// Those that it has yet to confirm, oldest first.
     pub fn markers_for(&self, partition: PartitionId) -> impl Iterator<Item = Marker> {
-        self.endings.iter().filter(move |ending| ending.partitions.contains(&partition)).map(|ending| ending.marker)
+        self.endings
+            .iter()
+            .filter(move |ending| ending.partitions.contains(&partition))
+            .map(|ending| ending.marker)
     }
 
     /// The partitions that have yet to confirm a marker with one of these numbers.

@@ -139,7 +139,11 @@ pub enum Step {
 
 impl Coordinator {
     fn markers_for(&self, partition: u8) -> Markers {
-        self.endings.iter().filter(|(_, left)| left & 1 << partition != 0).map(|&(marker, _)| marker).collect()
+        self.endings
+            .iter()
+            .filter(|(_, left)| left & 1 << partition != 0)
+            .map(|&(marker, _)| marker)
+            .collect()
     }
 
     /// The partitions in which the current transaction may have written.
@@ -163,7 +167,9 @@ impl Leader {
     }
 
     fn place_of(&self, wanted: u8) -> Option<usize> {
-        self.log.iter().position(|it| matches!(it, Entry::Write { transaction, .. } if *transaction == wanted))
+        self.log
+            .iter()
+            .position(|it| matches!(it, Entry::Write { transaction, .. } if *transaction == wanted))
     }
 
     fn has_acknowledged(&self, transaction: u8) -> bool {
@@ -173,7 +179,9 @@ impl Leader {
     /// Whether readers see the transaction's write as committed or as aborted.
     fn fate(&self, transaction: u8) -> Option<bool> {
         let after = self.log[..self.committed.into()].get(self.place_of(transaction)?..)?;
-        after.iter().find_map(|entry| if let Entry::End(marker) = entry { Some(marker.commits) } else { None })
+        after
+            .iter()
+            .find_map(|entry| if let Entry::End(marker) = entry { Some(marker.commits) } else { None })
     }
 
     fn abort_by_itself(&mut self) {
@@ -228,8 +236,15 @@ impl Transactions {
         }
     }
 
-    fn write_arrives(&self, it: &mut State, transaction: u8, partition: u8, asks_deposed: bool) -> Option<()> {
-        let (epoch, leader) = (it.attempts[usize::from(transaction)].epoch, it.leaders[usize::from(partition)]);
+    fn write_arrives(
+        &self,
+        it: &mut State,
+        transaction: u8,
+        partition: u8,
+        asks_deposed: bool,
+    ) -> Option<()> {
+        let (epoch, leader) =
+            (it.attempts[usize::from(transaction)].epoch, it.leaders[usize::from(partition)]);
         if leader.place_of(transaction).is_some() || epoch < leader.epoch() || leader.permit.is_some() {
             return None;
         }
@@ -277,7 +292,8 @@ impl Transactions {
         let is_current = attempt.epoch == it.memory.epoch;
         if is_current && (self.may_be_open(&it.memory) || self.raises_epoch && !commits) {
             self.end(it, commits, self.raises_epoch);
-        } else if attempt.epoch + u8::from(self.raises_epoch) != it.memory.epoch || it.memory.committed != commits
+        } else if attempt.epoch + u8::from(self.raises_epoch) != it.memory.epoch
+            || it.memory.committed != commits
         {
             return None;
         }
@@ -323,8 +339,8 @@ impl Model for Transactions {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let is_writing =
-            state.current < self.transactions && state.attempts[usize::from(state.current)].asked_to_commit.is_none();
+        let is_writing = state.current < self.transactions
+            && state.attempts[usize::from(state.current)].asked_to_commit.is_none();
         let may_be_late = self.raises_epoch || !self.keeps(Rule::LeftConnectionIsRefused);
         for transaction in 0..self.transactions.min(state.current + 1) {
             if may_be_late || transaction == state.current {
@@ -332,7 +348,11 @@ impl Model for Transactions {
             }
             let sent = state.attempts[usize::from(transaction)].sent;
             for partition in (0..self.partitions).filter(|partition| sent & 1 << partition != 0) {
-                steps.extend([false, true].map(|asks_deposed| Step::WriteArrives { transaction, partition, asks_deposed }));
+                steps.extend([false, true].map(|asks_deposed| Step::WriteArrives {
+                    transaction,
+                    partition,
+                    asks_deposed,
+                }));
             }
         }
         for partition in 0..self.partitions {
@@ -342,10 +362,16 @@ impl Model for Transactions {
             steps.extend([false, true].map(|from_deposed| Step::MarkersArrive { partition, from_deposed }));
             steps.extend([Step::PermitArrives { partition }, Step::Marked { partition }]);
             steps.extend([Step::Commit { partition }, Step::Overdue { partition }]);
-            steps.extend((state.leader_failures < self.leader_failures).then_some(Step::LeaderFails { partition }));
+            steps.extend(
+                (state.leader_failures < self.leader_failures).then_some(Step::LeaderFails { partition }),
+            );
         }
-        steps.extend([false, true].map(|commits| Step::AskToEnd { commits }).into_iter().filter(|_| is_writing));
-        steps.extend((state.coordinator_failures < self.coordinator_failures).then_some(Step::CoordinatorFails));
+        steps.extend(
+            [false, true].map(|commits| Step::AskToEnd { commits }).into_iter().filter(|_| is_writing),
+        );
+        steps.extend(
+            (state.coordinator_failures < self.coordinator_failures).then_some(Step::CoordinatorFails),
+        );
         steps.extend((state.coordinator_failures < self.coordinator_failures).then_some(Step::Save));
         steps.extend((state.timeouts < self.timeouts && state.memory.open != 0).then_some(Step::TimeOut));
     }
@@ -358,31 +384,36 @@ impl Model for Transactions {
             Step::AskToEnd { commits } => {
                 let attempt = &mut it.attempts[usize::from(it.current)];
                 let is_done = |partition: u8| {
-                    attempt.sent & 1 << partition == 0 || it.leaders[usize::from(partition)].has_acknowledged(it.current)
+                    attempt.sent & 1 << partition == 0
+                        || it.leaders[usize::from(partition)].has_acknowledged(it.current)
                 };
                 let may_end = (0..self.partitions).all(is_done) || self.raises_epoch && !commits;
                 attempt.asked_to_commit = Some((may_end && attempt.sent != 0).then_some(commits)?);
             }
-            Step::AddArrives { transaction, partition } => {
-                (it.attempts[usize::from(transaction)].epoch == it.memory.epoch).then(|| self.add(&mut it, partition))?
-            }
+            Step::AddArrives { transaction, partition } => (it.attempts[usize::from(transaction)].epoch
+                == it.memory.epoch)
+                .then(|| self.add(&mut it, partition))?,
             Step::WriteArrives { transaction, partition, asks_deposed } => {
                 self.write_arrives(&mut it, transaction, partition, asks_deposed)?
             }
             Step::PermitArrives { partition } => self.permit_arrives(&mut it, partition)?,
-            Step::EndArrives { transaction, is_answered } => self.end_arrives(&mut it, transaction, is_answered)?,
+            Step::EndArrives { transaction, is_answered } => {
+                self.end_arrives(&mut it, transaction, is_answered)?
+            }
             Step::MarkersArrive { partition, from_deposed } => {
                 let sender = if from_deposed { it.deposed? } else { it.memory };
                 self.mark(&mut it.leaders[usize::from(partition)], sender.markers_for(partition));
             }
             Step::Marked { partition } => {
                 let leader = &it.leaders[usize::from(partition)];
-                let end = if self.keeps(Rule::MarkedAwaitsCommit) { leader.committed } else { leader.log.end() };
+                let end =
+                    if self.keeps(Rule::MarkedAwaitsCommit) { leader.committed } else { leader.log.end() };
                 let number = Leader::last_marker(&leader.log[..end.into()]).number;
                 let confirm = |&(marker, left): &(Marker, Partitions)| {
                     (marker, if marker.number <= number { left & !(1 << partition) } else { left })
                 };
-                it.memory.endings = it.memory.endings.iter().map(confirm).filter(|(_, left)| *left != 0).collect();
+                it.memory.endings =
+                    it.memory.endings.iter().map(confirm).filter(|(_, left)| *left != 0).collect();
             }
             Step::Commit { partition } => {
                 let leader = &mut it.leaders[usize::from(partition)];
@@ -413,15 +444,20 @@ impl Model for Transactions {
 
     fn properties(&self) -> Vec<Property<Self>> {
         fn each(it: &State, holds: impl Fn(Attempt, [Option<bool>; 2]) -> bool) -> bool {
-            (0..MOST).all(|index| holds(it.attempts[index], it.leaders.map(|leader| leader.fate(index as u8))))
+            (0..MOST)
+                .all(|index| holds(it.attempts[index], it.leaders.map(|leader| leader.fate(index as u8))))
         }
         vec![
             Property::always("only what its producer asked to commit is read", |_, it: &State| {
-                each(it, |attempt, fates| attempt.asked_to_commit == Some(true) || !fates.contains(&Some(true)))
+                each(it, |attempt, fates| {
+                    attempt.asked_to_commit == Some(true) || !fates.contains(&Some(true))
+                })
             }),
             Property::always("an acknowledged commit is never aborted", |_, it: &State| {
                 each(it, |attempt, fates| {
-                    !attempt.is_answered || attempt.asked_to_commit == Some(false) || !fates.contains(&Some(false))
+                    !attempt.is_answered
+                        || attempt.asked_to_commit == Some(false)
+                        || !fates.contains(&Some(false))
                 })
             }),
             Property::always("a transaction is read whole or not at all", |_, it: &State| {

@@ -64,8 +64,18 @@ fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active:
     (response.supported_features, response.finalized_features) = (vec![supported], vec![finalized]);
     if active >= Version::SECOND {
         let (name, level) = TRANSACTION_VERSION;
-        response.supported_features.push(SupportedFeatureKey::default().with_name(name.into()).with_min_version(level).with_max_version(level));
-        response.finalized_features.push(FinalizedFeatureKey::default().with_name(name.into()).with_min_version_level(level).with_max_version_level(level));
+        response.supported_features.push(
+            SupportedFeatureKey::default()
+                .with_name(name.into())
+                .with_min_version(level)
+                .with_max_version(level),
+        );
+        response.finalized_features.push(
+            FinalizedFeatureKey::default()
+                .with_name(name.into())
+                .with_min_version_level(level)
+                .with_max_version_level(level),
+        );
     }
     // It only rises, so it can be its own epoch.
     response.finalized_features_epoch = active.0.into();

@@ -24,7 +24,8 @@ impl Handler for FindCoordinatorRequest {
                 api.forwarded_requests.create_unasked(topic, || shoal_coordinator::creation(topic));
             }
             let leader = home.and_then(|home| image.broker(replicas.leader_of(home)?.0));
-            let found = leader.filter(|leader| leader.is_live()).and_then(|it| Some((it, it.endpoint(to.listener)?)));
+            let found =
+                leader.filter(|leader| leader.is_live()).and_then(|it| Some((it, it.endpoint(to.listener)?)));
             found.ok_or(ErrorCode::CoordinatorNotAvailable.into())
         };
         let mut answer = |key: StrBytes| {
@@ -57,8 +58,15 @@ impl Handler for FindCoordinatorRequest {
 /// Not an error that clients retry, or they would wait for ever.
 fn version_too_low(version: i16) -> Failure {
     // Librdkafka, which asks in versions up to 2, retries all but the first. Java would drop the message that comes with it.
-    let code = if version <= 2 { ErrorCode::TransactionalIdAuthorizationFailed } else { ErrorCode::UnsupportedVersion };
-    Failure::new(code, format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::SECOND))
+    let code = if version <= 2 {
+        ErrorCode::TransactionalIdAuthorizationFailed
+    } else {
+        ErrorCode::UnsupportedVersion
+    };
+    Failure::new(
+        code,
+        format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::SECOND),
+    )
 }
 
 fn describe(found: Result<(&Broker, &Endpoint), Failure>) -> Coordinator {

@@ -2,11 +2,11 @@
 
 use shoal_base::PartitionId;
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
-use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
+use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Operation, Topic};
 
 use super::questions::partition_code;
@@ -23,7 +23,9 @@ impl Handler for OffsetCommitRequest {
             let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
             for it in &asked.partitions {
                 let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
-                let checked = topic.and_then(|topic| position(topic, it.partition_index, offset, epoch, &it.committed_metadata));
+                let checked = topic.and_then(|topic| {
+                    position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
+                });
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
             }
         }
@@ -47,7 +49,13 @@ impl Handler for OffsetCommitRequest {
     }
 }
 
-pub(crate) fn position(topic: &Topic, index: i32, offset: i64, leader_epoch: i32, note: &Option<StrBytes>) -> Result<(PartitionId, Position), ErrorCode> {
+pub(crate) fn position(
+    topic: &Topic,
+    index: i32,
+    offset: i64,
+    leader_epoch: i32,
+    note: &Option<StrBytes>,
+) -> Result<(PartitionId, Position), ErrorCode> {
     let id = topics::partition_of(topic, index)?;
     let note = owned(note).unwrap_or_default();
     if note.len() > LONGEST_NOTE {

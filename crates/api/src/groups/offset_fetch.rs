@@ -75,7 +75,7 @@ fn group(
     let response = OffsetFetchResponseGroup::default().with_group_id(asked.group_id).with_error_code(code);
     let (committed, unstable) = match answer {
         Ok(Answer::Offsets(committed, pending)) if requires_stable => (committed, pending),
-Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
+        Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
         // Version 1 can tell of an error only partition by partition.
         _ if version < 2 => Default::default(),
         _ => return response,
@@ -83,7 +83,8 @@ Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
     let named = match asked.topics {
         Some(named) => Vec::from_iter(named.into_iter().map(|topic| (topic.name, topic.partition_indexes))),
         None => {
-            let all = by_topic(image, Partitions::from_iter(committed.keys().chain(&unstable).copied())).into_iter();
+            let all = by_topic(image, Partitions::from_iter(committed.keys().chain(&unstable).copied()))
+                .into_iter();
             all.filter(|(topic, _)| rights.sees(image, topic))
                 .map(|(topic, indexes)| (topics::name_of(topic), indexes))
                 .collect()
@@ -96,13 +97,14 @@ Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
         let partitions = indexes.into_iter().filter_map(|index| {
             let id = topic.and_then(|topic| topics::partition_of(topic, index)).ok();
             let is_unstable = id.is_some_and(|id| unstable.contains(&id));
-let position = id.and_then(|id| committed.get(&id)).filter(|_| !is_unstable);
+            let position = id.and_then(|id| committed.get(&id)).filter(|_| !is_unstable);
             let repeated = id.is_some_and(|id| !told.insert(id));
             (!repeated).then(|| {
                 let epoch = id.and_then(|id| image.partition(id)).map_or(-1, |partition| partition.epoch.0);
-                partition(position, epoch)
-                    .with_partition_index(index)
-                    .with_error_code(partition_code(code, hidden.or(is_unstable.then_some(ErrorCode::UnstableOffsetCommit))))
+                partition(position, epoch).with_partition_index(index).with_error_code(partition_code(
+                    code,
+                    hidden.or(is_unstable.then_some(ErrorCode::UnstableOffsetCommit)),
+                ))
             })
         });
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)

@@ -28,7 +28,11 @@ pub(crate) struct Groups {
 
 impl Groups {
     pub fn new(seed: u64) -> Self {
-        Self { coordinator: Coordinator::new(seed), sender: Sender::default(), inquiries: Inquiries::default() }
+        Self {
+            coordinator: Coordinator::new(seed),
+            sender: Sender::default(),
+            inquiries: Inquiries::default(),
+        }
     }
 
     pub fn ask_one<R: Encodable>(
@@ -54,7 +58,8 @@ impl Groups {
                     rights.on_group(image, need(&question), group)?;
                     let is_modest = || {
                         matches!(question, Question::Heartbeat(_))
-                            || parts.is_empty() && self.coordinator.bytes_of(image, group) <= SMALL_GROUP_BYTES
+                            || parts.is_empty()
+                                && self.coordinator.bytes_of(image, group) <= SMALL_GROUP_BYTES
                     };
                     if parts.is_busy() && !is_modest() {
                         return Err(Refusal::Busy.into());
@@ -63,14 +68,17 @@ impl Groups {
                 };
                 match part.and_then(allowed) {
                     Ok((group, question)) => {
-                        let asked = Asked { ticket: parts.ticket(), account, sender: self.sender, group, question };
+                        let asked =
+                            Asked { ticket: parts.ticket(), account, sender: self.sender, group, question };
                         parts.charge(self.coordinator.ask(now, replicas, asked));
                     }
                     Err(failure) => parts.refuse(failure),
                 }
             }
         };
-        self.inquiries.begin(to, put, |image, answers, to, connections| connections.respond(to, &response(image, answers)));
+        self.inquiries.begin(to, put, |image, answers, to, connections| {
+            connections.respond(to, &response(image, answers))
+        });
     }
 
     /// Responds with an answer from each shard.
@@ -86,7 +94,9 @@ impl Groups {
             let bytes = self.coordinator.list(call.replicas, || parts.ticket());
             parts.charge(bytes);
         };
-        self.inquiries.begin(call.to, put, |image, answers, to, connections| connections.respond(to, &response(image, answers)));
+        self.inquiries.begin(call.to, put, |image, answers, to, connections| {
+            connections.respond(to, &response(image, answers))
+        });
     }
 
     /// See [`Inquiries::answer_at_once`].
@@ -128,7 +138,8 @@ fn need(question: &Question) -> Operation {
         | Question::Heartbeat(_)
         | Question::Leave(_)
         | Question::Beat(_)
-        | Question::Commit(..) | Question::CommitInTransaction(..) => Operation::Read,
+        | Question::Commit(..)
+        | Question::CommitInTransaction(..) => Operation::Read,
     }
 }
 

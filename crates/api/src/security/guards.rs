@@ -50,7 +50,7 @@ passed!(ApiVersionsRequest, TooNew, SaslHandshakeRequest, SaslAuthenticateReques
 
 // These may be granted in part. Their handlers ask the `Rights` about each thing that they name.
 passed!(Produce, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, DeleteRecordsRequest);
-passed!(MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
+passed!(DescribeProducersRequest, MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
 passed!(CreateTopicsRequest, CreatePartitionsRequest, DeleteTopicsRequest);
 passed!(DescribeTransactionsRequest, ListTransactionsRequest);
 passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequest);
@@ -168,7 +168,8 @@ on_transactional_id!(AddPartitionsToTxnRequest, v3_and_below_transactional_id, |
 on_transactional_id!(AddOffsetsToTxnRequest, transactional_id, |_, code| {
     AddOffsetsToTxnResponse::default().with_error_code(code)
 });
-on_transactional_id!(EndTxnRequest, transactional_id, |_, code| EndTxnResponse::default().with_error_code(code));
+on_transactional_id!(EndTxnRequest, transactional_id, |_, code| EndTxnResponse::default()
+    .with_error_code(code));
 on_transactional_id!(TxnOffsetCommitRequest, transactional_id, |request, code| {
     crate::transactions::offsets_committed(&request.topics, std::iter::repeat(code))
 });

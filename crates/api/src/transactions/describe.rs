@@ -17,7 +17,16 @@ use crate::security::Rights;
 use crate::{Api, topics};
 
 /// Kafka's, of which no transaction here is ever in the last two.
-const STATES: [&str; 8] = ["Empty", "Ongoing", "PrepareCommit", "PrepareAbort", "CompleteCommit", "CompleteAbort", "Dead", "PrepareEpochFence"];
+const STATES: [&str; 8] = [
+    "Empty",
+    "Ongoing",
+    "PrepareCommit",
+    "PrepareAbort",
+    "CompleteCommit",
+    "CompleteAbort",
+    "Dead",
+    "PrepareEpochFence",
+];
 
 fn name_of(phase: Phase) -> &'static str {
     STATES[phase as usize]
@@ -36,18 +45,31 @@ impl Handler for DescribeTransactionsRequest {
                 for id in &asked {
                     match rights.on_transactional_id(replicas.image(), Operation::Describe, id) {
                         Err(error) => parts.refuse(error.into()),
-                        Ok(()) if parts.is_busy() => parts.refuse(ErrorCode::CoordinatorLoadInProgress.into()),
+                        Ok(()) if parts.is_busy() => {
+                            parts.refuse(ErrorCode::CoordinatorLoadInProgress.into())
+                        }
                         Ok(()) => {
                             parts.charge(coordinator.bytes_of(replicas.image(), id));
-                            let (ticket, account, question) = (parts.ticket(), rights.account(), Question::Describe);
-                            coordinator.ask(now, replicas, Asked { ticket, account, connected: now.at, transactional_id: id, question });
+                            let (ticket, account, question) =
+                                (parts.ticket(), rights.account(), Question::Describe);
+                            coordinator.ask(
+                                now,
+                                replicas,
+                                Asked { ticket, account, connected: now.at, transactional_id: id, question },
+                            );
                         }
                     }
                 }
             },
             move |image, answers, to, connections| {
-                let states = ids.into_iter().zip(answers).map(|(id, answer)| describe(image, &viewer, answer).with_transactional_id(id));
-                connections.respond(to, &DescribeTransactionsResponse::default().with_transaction_states(states.collect()));
+                let states = ids
+                    .into_iter()
+                    .zip(answers)
+                    .map(|(id, answer)| describe(image, &viewer, answer).with_transactional_id(id));
+                connections.respond(
+                    to,
+                    &DescribeTransactionsResponse::default().with_transaction_states(states.collect()),
+                );
             },
         );
     }
@@ -57,7 +79,9 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
     let state = described::TransactionState::default().with_error_code(answer.code());
     let Ok(Answer::Described(Description { summary, timeout, partitions })) = answer else { return state };
     let seen = topics::by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
-    let topics = seen.map(|(topic, indexes)| TopicData::default().with_topic(topics::name_of(topic)).with_partitions(indexes));
+    let topics = seen.map(|(topic, indexes)| {
+        TopicData::default().with_topic(topics::name_of(topic)).with_partitions(indexes)
+    });
     state
         .with_transaction_state(name_of(summary.phase).into())
         .with_transaction_timeout_ms(timeout.as_millis() as i32)
@@ -89,20 +113,28 @@ impl Handler for ListTransactionsRequest {
     }
 }
 
-fn list(image: &Image, rights: &Rights, request: &ListTransactionsRequest, unix_ms: i64, answers: Vec<Result<Answer, Failure>>) -> ListTransactionsResponse {
+fn list(
+    image: &Image,
+    rights: &Rights,
+    request: &ListTransactionsRequest,
+    unix_ms: i64,
+    answers: Vec<Result<Answer, Failure>>,
+) -> ListTransactionsResponse {
     let states = BTreeSet::from_iter(request.state_filters.iter().map(StrBytes::as_str));
     let producers = BTreeSet::from_iter(request.producer_id_filters.iter().map(|id| id.0));
     let is_wanted = |(id, summary): &(String, Summary)| {
         (states.is_empty() || states.contains(name_of(summary.phase)))
             && (producers.is_empty() || producers.contains(&summary.producer.id))
-            && (request.duration_filter < 0 || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
+            && (request.duration_filter < 0
+                || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
             && rights.may(image, Operation::Describe, ResourceKind::TransactionalId, id)
     };
     let (mut all, mut unlisted) = (Vec::new(), (1_u64 << shoal_coordinator::PARTITIONS) - 1);
     for answer in answers {
         // Part of a list would pass for the whole. This is the error on which tools ask again.
         let Ok(Answer::Listed(index, listed)) = answer else {
-            return ListTransactionsResponse::default().with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
+            return ListTransactionsResponse::default()
+                .with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
         };
         unlisted &= !(1 << index);
         all.extend(listed.into_iter().filter(is_wanted).map(|(id, summary)| {
@@ -113,7 +145,10 @@ fn list(image: &Image, rights: &Rights, request: &ListTransactionsRequest, unix_
         }));
     }
     let unlisted = if image.topic_named(shoal_transactions::TOPIC).is_some() { unlisted } else { 0 };
-    let tag = request.unknown_tagged_fields.get(&UNLISTED_TAG).map(|_| (UNLISTED_TAG, unlisted.to_be_bytes().to_vec().into()));
+    let tag = request
+        .unknown_tagged_fields
+        .get(&UNLISTED_TAG)
+        .map(|_| (UNLISTED_TAG, unlisted.to_be_bytes().to_vec().into()));
     let unknown = states.into_iter().filter(|state| !STATES.contains(state));
     ListTransactionsResponse::default()
         .with_transaction_states(all)

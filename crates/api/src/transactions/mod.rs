@@ -4,7 +4,7 @@ mod describe;
 mod offsets;
 mod producing;
 
-use shoal_base::{Moment, Now, ProducerEpoch, earliest};
+use shoal_base::{BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
 use shoal_kafka_codec::messages::ProducerId;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::Image;
@@ -54,6 +54,38 @@ impl Transactions {
 }
 
 impl Api {
+    pub(crate) fn handle_transaction_message(
+        &mut self,
+        now: Now,
+        from: BrokerId,
+        message: TransactionMessage,
+        replicas: &mut Replicas,
+    ) {
+        let is_of_groups = |id: PartitionId| {
+            replicas.image().topic(id.topic).is_some_and(|it| it.name == shoal_groups::TOPIC)
+        };
+        match message {
+            TransactionMessage::Ask { serial, producer, partition, about } => {
+                self.transactions.coordinator.handle_question(
+                    now,
+                    replicas,
+                    from,
+                    (serial, producer, partition, &about),
+                );
+            }
+            TransactionMessage::Marked { partition, marker } => {
+                self.transactions.coordinator.handle_marked(now, replicas, partition, marker);
+            }
+            TransactionMessage::Answer { serial, partition, ruling } if is_of_groups(partition) => {
+                self.handle_ruling_for_groups(now, replicas, serial, partition, &ruling);
+            }
+            TransactionMessage::Mark { partition, markers } if is_of_groups(partition) => {
+                self.handle_markers_for_groups(now, replicas, from, partition, &markers);
+            }
+            _ => self.handle_transaction_for_partition(now, from, message, replicas),
+        }
+    }
+
     /// For a producer's question. The response is made from an error's code, or from zero and what the producer is to go on as.
     /// Versions before `says_fenced_since` have another word for being fenced.
     fn ask_for_producer<R: Encodable>(
@@ -78,7 +110,9 @@ impl Api {
                 let (code, producer) = match answers.remove(0).map_err(|failure| failure.code) {
                     Ok(Answer::Producer(producer)) => (0, producer),
                     Ok(other) => unreachable!("a producer is told {other:?}"),
-                    Err(LEFT_CONNECTION) => return connections.close(to, "its producer has gone on over a newer connection"),
+                    Err(LEFT_CONNECTION) => {
+                        return connections.close(to, "its producer has gone on over a newer connection");
+                    }
                     Err(ErrorCode::ProducerFenced) if to.header.version < says_fenced_since => {
                         (ErrorCode::InvalidProducerEpoch.code(), NO_PRODUCER)
                     }

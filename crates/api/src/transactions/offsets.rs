@@ -6,11 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, TransactionMessage, mark};
+use shoal_base::{
+    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
+    TransactionMessage, mark,
+};
 use shoal_groups::{Caller, Committed, Question, TransactionNotice};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
-use shoal_kafka_codec::messages::txn_offset_commit_response::{TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic};
+use shoal_kafka_codec::messages::txn_offset_commit_response::{
+    TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
+};
 use shoal_kafka_codec::messages::{GroupId, TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use shoal_metadata::Operation;
 use shoal_replication::Replicas;
@@ -72,12 +77,19 @@ impl Named {
 }
 
 /// With a code for each partition.
-pub(crate) fn offsets_committed(named: &[TxnOffsetCommitRequestTopic], mut codes: impl Iterator<Item = i16>) -> TxnOffsetCommitResponse {
+pub(crate) fn offsets_committed(
+    named: &[TxnOffsetCommitRequestTopic],
+    mut codes: impl Iterator<Item = i16>,
+) -> TxnOffsetCommitResponse {
     let topics = named.iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut codes).map(|(partition, code)| {
-            TxnOffsetCommitResponsePartition::default().with_partition_index(partition.partition_index).with_error_code(code)
+            TxnOffsetCommitResponsePartition::default()
+                .with_partition_index(partition.partition_index)
+                .with_error_code(code)
         });
-        TxnOffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(partitions.collect())
+        TxnOffsetCommitResponseTopic::default()
+            .with_name(topic.name.clone())
+            .with_partitions(partitions.collect())
     });
     TxnOffsetCommitResponse::default().with_topics(topics.collect())
 }
@@ -90,14 +102,17 @@ impl Handler for TxnOffsetCommitRequest {
             let topic = to.rights.topic(image, Operation::Read, &asked.name);
             for it in &asked.partitions {
                 let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
-                let checked = topic.and_then(|topic| position(topic, it.partition_index, offset, epoch, &it.committed_metadata));
+                let checked = topic.and_then(|topic| {
+                    position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
+                });
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
             }
         }
         let (named, group) = (Named { topics: self.topics, errors }, self.group_id);
         let led = to.rights.on_group(image, Operation::Read, &group).and_then(|()| {
             let home = shoal_groups::home_of(image, &group);
-            home.and_then(|home| Some((home, replicas.leading(home).ok()?.epoch))).ok_or(ErrorCode::NotCoordinator)
+            home.and_then(|home| Some((home, replicas.leading(home).ok()?.epoch)))
+                .ok_or(ErrorCode::NotCoordinator)
         });
         let (home, epoch) = match led {
             Ok(_) if positions.is_empty() => return api.connections.respond(to, &named.response(0)),
@@ -107,8 +122,16 @@ impl Handler for TxnOffsetCommitRequest {
         let id = self.transactional_id.to_string();
         let about = if to.header.version >= ADDS_SINCE { About::Add(id) } else { About::Verify(id) };
         let caller = caller(&self.member_id, &self.group_instance_id, self.generation_id_or_member_epoch);
-        let commit = Purpose::Commit(Box::new(Commit { to, group, caller, positions, named, epoch, marked: 0 }));
-        api.offset_permits.ask(now, replicas, producer(self.producer_id, self.producer_epoch), home, about, commit);
+        let commit =
+            Purpose::Commit(Box::new(Commit { to, group, caller, positions, named, epoch, marked: 0 }));
+        api.offset_permits.ask(
+            now,
+            replicas,
+            producer(self.producer_id, self.producer_epoch),
+            home,
+            about,
+            commit,
+        );
     }
 }
 
@@ -121,44 +144,83 @@ impl OffsetPermits {
         self.asked.values().next().map(|asked| asked.until)
     }
 
-    fn ask(&mut self, now: Now, replicas: &mut Replicas, producer: ProducerEpoch, partition: PartitionId, about: About, purpose: Purpose) {
+    fn ask(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        producer: ProducerEpoch,
+        partition: PartitionId,
+        about: About,
+        purpose: Purpose,
+    ) {
         self.serial += 1;
         self.asked.insert(self.serial, Asked { until: now.at + LONGEST_WAIT, producer, purpose });
         let topic = replicas.image().topic_named(shoal_transactions::TOPIC);
         let home = topic.map(|topic| PartitionId { topic: topic.id, index: producer.home() });
         if let Some((coordinator, _)) = home.and_then(|home| replicas.leader_of(home)) {
-            replicas.send_transaction(now, coordinator, TransactionMessage::Ask { serial: self.serial, producer, partition, about });
+            replicas.send_transaction(
+                now,
+                coordinator,
+                TransactionMessage::Ask { serial: self.serial, producer, partition, about },
+            );
         }
     }
 }
 
 impl Api {
-    pub(crate) fn handle_markers_for_groups(&mut self, now: Now, replicas: &Replicas, from: BrokerId, partition: PartitionId, markers: &[Marker]) {
+    pub(crate) fn handle_markers_for_groups(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        from: BrokerId,
+        partition: PartitionId,
+        markers: &[Marker],
+    ) {
         for asked in self.offset_permits.asked.values_mut() {
             if let Purpose::Commit(commit) = &mut asked.purpose {
-                let numbers = markers.iter().filter(|marker| marker.producer.id == asked.producer.id).map(|marker| marker.number);
+                let numbers = markers
+                    .iter()
+                    .filter(|marker| marker.producer.id == asked.producer.id)
+                    .map(|marker| marker.number);
                 commit.marked = numbers.fold(commit.marked, u64::max);
             }
         }
         self.groups.coordinator.handle_markers(now, replicas, from, partition.index, markers);
     }
 
-    pub(crate) fn handle_ruling_for_groups(&mut self, now: Now, replicas: &mut Replicas, serial: u64, partition: PartitionId, ruling: &Ruling) {
+    pub(crate) fn handle_ruling_for_groups(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        serial: u64,
+        partition: PartitionId,
+        ruling: &Ruling,
+    ) {
         let Some(Asked { producer, purpose, .. }) = self.offset_permits.asked.remove(&serial) else { return };
         let Commit { to, group, caller, positions, named, epoch, marked } = match purpose {
             Purpose::Commit(commit) => *commit,
             Purpose::Overdue { number } => {
                 if *ruling == Ruling::NotOpen {
-                    self.groups.coordinator.handle_unknown_transaction(now, replicas, partition.index, producer.id, number);
+                    self.groups.coordinator.handle_unknown_transaction(
+                        now,
+                        replicas,
+                        partition.index,
+                        producer.id,
+                        number,
+                    );
                 }
                 return;
             }
         };
         let error = match *ruling {
-            Ruling::Permit { number, .. } if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) => {
+            Ruling::Permit { number, .. }
+                if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
+            {
                 let question = Question::CommitInTransaction(caller, positions, producer, number);
                 let call = Call { now, replicas, to };
-                return self.groups.ask_one(call, Ok((&group, question)), |_, answer| named.response(answer.code()));
+                return self
+                    .groups
+                    .ask_one(call, Ok((&group, question)), |_, answer| named.response(answer.code()));
             }
             Ruling::Permit { .. } | Ruling::Pending | Ruling::Unavailable => ASK_AGAIN,
             Ruling::NotOpen if to.header.version >= KNOWS_ABORTABLE_SINCE => ErrorCode::TransactionAbortable,
@@ -171,7 +233,9 @@ impl Api {
     }
 
     pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut Replicas) {
-        while let Some(first) = self.offset_permits.asked.first_entry().filter(|first| first.get().until <= now.at) {
+        while let Some(first) =
+            self.offset_permits.asked.first_entry().filter(|first| first.get().until <= now.at)
+        {
             if let Purpose::Commit(commit) = first.remove().purpose {
                 mark!("api: a transaction's offsets wait in vain for its coordinator");
                 self.connections.respond(commit.to, &commit.named.response(ASK_AGAIN.code()));
@@ -183,7 +247,14 @@ impl Api {
                     replicas.send_transaction(now, sender, TransactionMessage::Marked { partition, marker });
                 }
                 TransactionNotice::Overdue { partition, producer, number } => {
-                    self.offset_permits.ask(now, replicas, producer, partition, About::Overdue, Purpose::Overdue { number });
+                    self.offset_permits.ask(
+                        now,
+                        replicas,
+                        producer,
+                        partition,
+                        About::Overdue,
+                        Purpose::Overdue { number },
+                    );
                 }
             }
         }
