@@ -2,7 +2,7 @@
 //!
 //! Any message may be lost, repeated or late, and either side may have been deposed. Whoever waits asks again. The
 //! transactions of one transactional id are numbered, and a leader remembers the number of each producer's last marker. It
-//! ignores a marker, and refuses a permit, whose number is no higher. `crates/model/src/transactions.rs` checks these rules.
+//! ignores a marker, and refuses a permit, whose number is no higher. `testing/model/src/transactions.rs` checks these rules.
 
 use serde::{Deserialize, Serialize};
 

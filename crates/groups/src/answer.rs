@@ -69,8 +69,9 @@ impl Answer {
             Self::Synced { assignment, .. } => assignment.len(),
             Self::Beat { assignment, .. } => PARTITION * assignment.as_ref().map_or(0, Partitions::len),
             Self::Offsets(committed, pending) => {
-committed.values().map(|position| ENTRY + position.note.len()).sum::<usize>() + PARTITION * pending.len()
-}
+                committed.values().map(|position| ENTRY + position.note.len()).sum::<usize>()
+                    + PARTITION * pending.len()
+            }
             Self::Described(description) => match &description.members {
                 Members::Classic { members, .. } => members.iter().map(classic).sum(),
                 Members::Consumer { members, .. } => members.iter().map(consumer).sum(),

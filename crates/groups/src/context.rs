@@ -2,7 +2,9 @@
 
 use rand::RngExt;
 use serde::Serialize;
-use shoal_base::{Account, BrokerId, ClusterTime, Marker, Moment, Now, PartitionId, ProducerEpoch, earliest, encode};
+use shoal_base::{
+    Account, BrokerId, ClusterTime, Marker, Moment, Now, PartitionId, ProducerEpoch, earliest, encode,
+};
 use shoal_coordinator::Turn;
 use shoal_metadata::Image;
 use shoal_replication::Replicas;

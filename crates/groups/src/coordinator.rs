@@ -73,7 +73,9 @@ impl Coordinator {
                 self.early_beats.push_back((now.at + LOADING_IS_TOLD_AFTER, ticket));
                 None
             }
-            Some((Readiness::Loading, hosted)) => (!hosted.early_commits.keep(now.at, asked)).then_some(Refusal::Loading),
+            Some((Readiness::Loading, hosted)) => {
+                (!hosted.early_commits.keep(now.at, asked)).then_some(Refusal::Loading)
+            }
             Some((readiness, _)) => Some(readiness.into()),
             None => Some(Refusal::NotCoordinator),
         };
@@ -104,16 +106,35 @@ impl Coordinator {
     }
 
     /// Ends transactions in a partition of our topic. If we serve it, `from` is told once that is durable.
-    pub fn handle_markers(&mut self, now: Now, replicas: &Replicas, from: BrokerId, index: u32, markers: &[Marker]) {
+    pub fn handle_markers(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        from: BrokerId,
+        index: u32,
+        markers: &[Marker],
+    ) {
         if let Some((Readiness::Serving, hosted)) = self.runtime.shard_mut(replicas, index) {
             hosted.shard.mark(&mut World::new(now, replicas, &mut self.shared), from, markers);
         }
     }
 
     /// The transaction of this producer and number is known to nobody, so its offsets will never count.
-    pub fn handle_unknown_transaction(&mut self, now: Now, replicas: &Replicas, index: u32, producer: i64, number: u64) {
+    pub fn handle_unknown_transaction(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        index: u32,
+        producer: i64,
+        number: u64,
+    ) {
         if let Some((Readiness::Serving, hosted)) = self.runtime.shard_mut(replicas, index) {
-            hosted.shard.end_transaction(&mut World::new(now, replicas, &mut self.shared), producer, number, false);
+            hosted.shard.end_transaction(
+                &mut World::new(now, replicas, &mut self.shared),
+                producer,
+                number,
+                false,
+            );
         }
     }
 
@@ -147,7 +168,8 @@ impl Coordinator {
     pub fn handle_given_up(&mut self, connection: u64) {
         let fenced = self.take_fenced(connection);
         mark!("groups: a late commit is dropped", if !fenced.is_empty());
-        let early = self.runtime.idle_shards_mut().filter_map(|hosted| hosted.early_commits.give_up(connection));
+        let early =
+            self.runtime.idle_shards_mut().filter_map(|hosted| hosted.early_commits.give_up(connection));
         let tickets = early.chain(fenced.into_iter().map(|asked| asked.ticket));
         self.shared.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
     }

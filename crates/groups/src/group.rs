@@ -58,7 +58,11 @@ impl Group {
 
     /// Roughly what it takes in memory.
     pub fn bytes(&self) -> usize {
-        if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() + self.pending.bytes() }
+        if self.is_blank() {
+            0
+        } else {
+            2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() + self.pending.bytes()
+        }
     }
 
     /// `None` if the question may be decided at once, as any may that will change no offset.
@@ -266,8 +270,8 @@ impl Group {
         self.classic.resume(cx);
         self.consumer.resume(cx);
         if !self.pending.is_empty() {
- self.pending.resume(cx);
-}
+            self.pending.resume(cx);
+        }
         self.silences.resume(cx, self.classic.sessions().chain(self.consumer.sessions()));
         self.forget_ended_silences(cx);
         cx.reshaped = true;
@@ -316,7 +320,12 @@ impl Group {
 
     /// A producer that does not name a member is fenced only by its transactional id (before KIP-447). One that does may
     /// commit amid a rebalance, since whoever gets the partition waits for the transaction.
-    fn check_transactional_committer(&mut self, cx: &mut Context, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
+    fn check_transactional_committer(
+        &mut self,
+        cx: &mut Context,
+        caller: &Caller,
+        partitions: &Partitions,
+    ) -> Result<(), Refusal> {
         match self.check_committer(cx, caller, partitions) {
             _ if caller.epoch.is_none() && caller.member.is_empty() && caller.instance.is_none() => Ok(()),
             Err(Refusal::Rebalancing) => Ok(()),

@@ -15,8 +15,11 @@ use crate::record::Key;
 use crate::{Committed, Partitions, Position, Refusal};
 
 /// Then the transaction's coordinator is asked whether it knows of it.
-const OVERDUE_AFTER: Threshold<Duration> =
-    threshold!("groups: time after which pending offsets are overdue", Duration::from_secs(5), Duration::from_millis(50));
+const OVERDUE_AFTER: Threshold<Duration> = threshold!(
+    "groups: time after which pending offsets are overdue",
+    Duration::from_secs(5),
+    Duration::from_millis(50)
+);
 
 /// A producer's id, and the number of its transaction.
 pub type TransactionKey = (i64, u64);
@@ -56,7 +59,13 @@ impl Pending {
         self.entries.keys().map(|&(_, id)| id).collect()
     }
 
-    pub fn add(&mut self, cx: &mut Context, producer: ProducerEpoch, number: u64, positions: Committed) -> Result<(), Refusal> {
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        producer: ProducerEpoch,
+        number: u64,
+        positions: Committed,
+    ) -> Result<(), Refusal> {
         if positions.values().map(weight).sum::<usize>() > cx.room {
             return Err(Refusal::NoRoomForOffsets);
         }
@@ -88,7 +97,9 @@ impl Pending {
     }
 
     pub fn drop_if(&mut self, cx: &mut Context, doomed: impl Fn(TransactionKey, PartitionId) -> bool) {
-        for ((transaction, id), entry) in self.entries.extract_if(.., |&(transaction, id), _| doomed(transaction, id)) {
+        for ((transaction, id), entry) in
+            self.entries.extract_if(.., |&(transaction, id), _| doomed(transaction, id))
+        {
             self.bytes -= weight(&entry.position);
             cx.erase(Key::Pending(transaction, id));
         }
@@ -104,9 +115,12 @@ impl Pending {
         }
         if self.overdue > cx.now() {
             cx.wake_at(self.overdue);
-return;
+            return;
         }
-        let open = self.entries.iter().map(|(&((id, number), _), entry)| (ProducerEpoch { id, epoch: entry.epoch }, number));
+        let open = self
+            .entries
+            .iter()
+            .map(|(&((id, number), _), entry)| (ProducerEpoch { id, epoch: entry.epoch }, number));
         for (producer, number) in BTreeSet::from_iter(open) {
             cx.ask_about_overdue(producer, number);
         }

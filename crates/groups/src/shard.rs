@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Account, BrokerId, Marker, Moment, PartitionId, Threshold, decode, earliest, encode, threshold};
+use shoal_base::{
+    Account, BrokerId, Marker, Moment, PartitionId, Threshold, decode, earliest, encode, threshold,
+};
 use shoal_coordinator::{Turn, read_key};
 use shoal_metadata::Image;
 
@@ -44,7 +46,19 @@ pub struct Shard {
 impl Shard {
     /// One whose log is read from then on.
     pub fn new(partition: PartitionId, now: Tick) -> Self {
-        Self { partition, groups: BTreeMap::new(), pending: BTreeMap::new(), alarms: BTreeSet::new(), next_sweep: None, sweeps_again: false, clock: Clock::default(), saved_time: None, bytes: 0, fence_of_absent: Fence::against_all(now, Tick::default()), turn: Turn::default() }
+        Self {
+            partition,
+            groups: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            alarms: BTreeSet::new(),
+            next_sweep: None,
+            sweeps_again: false,
+            clock: Clock::default(),
+            saved_time: None,
+            bytes: 0,
+            fence_of_absent: Fence::against_all(now, Tick::default()),
+            turn: Turn::default(),
+        }
     }
 
     pub fn restore(&mut self, key: &[u8], value: Option<&[u8]>, fence: Fence) -> Option<()> {
@@ -74,15 +88,18 @@ impl Shard {
         let (answers, written) = (self.turn.outputs.len(), self.turn.records.bytes());
         let user = Some(account).filter(|_| question.founds_groups());
         self.visit(world, group.as_ref(), user, |group, cx| group.handle(cx, ticket, sender, question));
-        let new_answers = self.turn.outputs[answers..].iter().filter_map(Output::answer).flat_map(|(_, outcome)| outcome);
+        let new_answers =
+            self.turn.outputs[answers..].iter().filter_map(Output::answer).flat_map(|(_, outcome)| outcome);
         new_answers.map(Answer::bytes).sum::<usize>() + self.turn.records.bytes() - written
     }
 
     /// Returns the size of the answer.
     pub fn list(&mut self, ticket: Ticket) -> usize {
         let groups = self.groups.iter().filter(|(_, group)| group.exists());
-        let listed =
-            Answer::Listed(self.partition.index, groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
+        let listed = Answer::Listed(
+            self.partition.index,
+            groups.map(|(name, group)| (name.to_string(), group.summary())).collect(),
+        );
         let bytes = listed.bytes();
         self.turn.outputs.push(Output::Answer(ticket, Ok(listed)));
         bytes
@@ -150,7 +167,9 @@ impl Shard {
 
     pub fn end_transaction(&mut self, world: &mut World, producer: i64, number: u64, commits: bool) {
         for name in self.pending.get(&(producer, number)).cloned().unwrap_or_default() {
-            self.visit(world, &name, None, |group, cx| group.end_transaction(cx, (producer, number), commits));
+            self.visit(world, &name, None, |group, cx| {
+                group.end_transaction(cx, (producer, number), commits)
+            });
         }
     }
 

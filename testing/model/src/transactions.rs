@@ -36,6 +36,8 @@ pub enum Rule {
     MarkedAwaitsCommit,
     /// In the old flow a partition is added only once its last marker is confirmed...
     AddAwaitsMarker,
+    /// ...by a coordinator that has shown that it still leads...
+    AddIsConfirmed,
     /// ...and a request over a connection that the producer has left is refused.
     LeftConnectionIsRefused,
 }
@@ -310,10 +312,14 @@ impl Transactions {
     /// In the old flow it first has the partition added.
     fn send(&self, it: &mut State, partition: u8) -> Option<()> {
         let attempt = &mut it.attempts[usize::from(it.current)];
-        let has_no_marker = it.memory.markers_for(partition).is_empty() || !self.keeps(Rule::AddAwaitsMarker);
-        let is_added = it.memory.open & 1 << partition != 0 && it.memory.epoch == attempt.epoch;
+        let has_added = |by: Coordinator| {
+            let has_no_marker = by.markers_for(partition).is_empty() || !self.keeps(Rule::AddAwaitsMarker);
+            by.open & 1 << partition != 0 && by.epoch == attempt.epoch && has_no_marker
+        };
+        let is_added =
+            has_added(it.memory) || it.deposed.is_some_and(has_added) && !self.keeps(Rule::AddIsConfirmed);
         attempt.sent |= 1 << partition;
-        (self.raises_epoch || is_added && has_no_marker).then_some(())
+        (self.raises_epoch || is_added).then_some(())
     }
 
     fn overdue(&self, it: &mut State, partition: u8) -> Option<()> {

@@ -46,5 +46,6 @@ needs! {
     the_next_transaction_would_overtake_a_commit: PermitBringsMarkers, NEW;
     a_marker_would_be_lost_with_its_leader: MarkedAwaitsCommit, on_one_partition(NEW);
     a_write_of_the_old_flow_would_join_the_last_transaction: AddAwaitsMarker, OLD;
+    a_deposed_coordinator_would_miss_a_marker_under_way: AddIsConfirmed, OLD;
     a_late_end_of_the_old_flow_would_end_the_next_transaction: LeftConnectionIsRefused, OLD;
 }

@@ -14,7 +14,7 @@ use uuid::Uuid;
 use crate::cluster::{Client, Cluster, TOPIC, UUID, frame_of};
 use crate::locked::{allowing, origin};
 use crate::requests::{fetch, fetched, produce, small};
-use crate::samples::{self, GROUP, Visitor};
+use crate::samples::{self, GROUP, TRANSACTIONAL_ID, Visitor};
 
 const FOR_STRANGERS: [ApiKey; 3] = [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
 const CLUSTER: (ResourceKind, &str) = (ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
@@ -25,8 +25,14 @@ type Right = (Operation, (ResourceKind, &'static str));
 fn needs(key: ApiKey) -> Vec<Right> {
     use ApiKey as K;
     let (topic, group) = ((Topic, TOPIC), (Group, GROUP));
+    let billing = (ResourceKind::TransactionalId, TRANSACTIONAL_ID);
     match key {
-        K::ApiVersions | K::SaslHandshake | K::SaslAuthenticate | K::DescribeCluster | K::ListGroups => {
+        K::ApiVersions
+        | K::SaslHandshake
+        | K::SaslAuthenticate
+        | K::DescribeCluster
+        | K::ListGroups
+        | K::ListTransactions => {
             vec![]
         }
         K::Produce | K::InitProducerId => vec![(Write, topic)],
@@ -42,6 +48,11 @@ fn needs(key: ApiKey) -> Vec<Right> {
         K::OffsetCommit => vec![(Read, group), (Read, topic)],
         K::OffsetDelete => vec![(Delete, group), (Read, topic)],
         K::DeleteGroups => vec![(Delete, group)],
+        K::AddPartitionsToTxn => vec![(Write, billing), (Write, topic)],
+        K::AddOffsetsToTxn => vec![(Write, billing), (Read, group)],
+        K::EndTxn => vec![(Write, billing)],
+        K::TxnOffsetCommit => vec![(Write, billing), (Read, group), (Read, topic)],
+        K::DescribeTransactions => vec![(Describe, billing)],
         K::CreateTopics => vec![(Create, (Topic, "new"))],
         K::DeleteTopics | K::DeleteRecords => vec![(Delete, topic)],
         K::CreatePartitions => vec![(Alter, topic)],
@@ -65,12 +76,16 @@ fn every_version() -> impl Iterator<Item = (ApiKey, i16)> {
 /// With a record in the topic, and a group that has committed an offset.
 fn furnished() -> Cluster {
     let mut cluster = Cluster::locked(1).upgraded();
-    let (id, name) = (cluster.image.next_topic_id(), shoal_groups::TOPIC.into());
-    let partitions = vec![Partition::new([0, 1].map(shoal_base::BrokerId))];
-    cluster.commit([
-        Record::TopicCreated { id, uuid: Uuid::max(), name },
-        Record::PartitionsAdded(id, partitions),
-    ]);
+    for (name, uuid) in
+        [(shoal_groups::TOPIC, Uuid::max()), (shoal_transactions::TOPIC, Uuid::from_u128(u128::MAX - 1))]
+    {
+        let id = cluster.image.next_topic_id();
+        let partitions = vec![Partition::new([0, 1].map(shoal_base::BrokerId))];
+        cluster.commit([
+            Record::TopicCreated { id, uuid, name: name.into() },
+            Record::PartitionsAdded(id, partitions),
+        ]);
+    }
     cluster.wait(200);
     for (key, version) in [(ApiKey::Produce, 13), (ApiKey::OffsetCommit, 8)] {
         assert!(!attempt(&mut cluster, "admin", key, version).refused);
@@ -102,8 +117,9 @@ impl Visitor for Attempt<'_> {
         self.cluster.settle();
         let answer =
             format!("{:?}", self.cluster.receive::<R>(self.client, self.version).expect("an answer"));
-        // For a topic, a group, and the cluster.
-        self.outcome.refused = (29..=31).any(|code| answer.contains(&format!(" error_code: {code}")));
+        // For a topic, a group, the cluster, and a transactional id.
+        self.outcome.refused =
+            [29, 30, 31, 53].iter().any(|code| answer.contains(&format!("error_code: {code}")));
         self.outcome.answer = answer;
     }
 }

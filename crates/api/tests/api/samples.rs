@@ -11,6 +11,7 @@ use shoal_records::{BatchBuilder, Codec};
 use uuid::Uuid;
 
 pub const GROUP: &str = "dispatch";
+pub const TRANSACTIONAL_ID: &str = "billing";
 
 pub trait Visitor {
     fn visit<R: Request<Response: Debug + Default>>(&mut self, request: R);
@@ -31,6 +32,7 @@ pub fn add<T: Default>(list: &mut Vec<T>) -> &mut T {
 pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visitor) {
     let topic = || TopicName(StrBytes::from_string(topic.to_owned()));
     let (group, name) = (GroupId(GROUP.into()), topic().0);
+    let billing = TransactionalId(TRANSACTIONAL_ID.into());
     match key {
         ApiKey::Produce => to.visit(of(|it: &mut ProduceRequest| {
             let mut batch = BatchBuilder::default();
@@ -98,6 +100,23 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
             (it.group_id, add(&mut it.topics).name) = (group, topic());
             add(&mut it.topics[0].partitions);
         })),
+
+        ApiKey::AddPartitionsToTxn => to.visit(of(|it: &mut AddPartitionsToTxnRequest| {
+            let asked = add(&mut it.v3_and_below_topics);
+            (asked.name, asked.partitions, it.v3_and_below_transactional_id) = (topic(), vec![0], billing);
+        })),
+        ApiKey::AddOffsetsToTxn => {
+            to.visit(AddOffsetsToTxnRequest::default().with_transactional_id(billing).with_group_id(group))
+        }
+        ApiKey::EndTxn => to.visit(EndTxnRequest::default().with_transactional_id(billing)),
+        ApiKey::TxnOffsetCommit => to.visit(of(|it: &mut TxnOffsetCommitRequest| {
+            (it.transactional_id, it.group_id, add(&mut it.topics).name) = (billing, group, topic());
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::DescribeTransactions => {
+            to.visit(DescribeTransactionsRequest::default().with_transactional_ids(vec![billing]))
+        }
+        ApiKey::ListTransactions => to.visit(ListTransactionsRequest::default()),
 
         ApiKey::CreateTopics => to.visit(of(|it: &mut CreateTopicsRequest| {
             let new = add(&mut it.topics);

@@ -22,7 +22,7 @@ pub fn prelude(shape: &Shape) -> Option<Bytes> {
 
 /// `None` if the shape's version cannot say it.
 pub fn build(shape: &Shape) -> Option<Bytes> {
-    let built = [data, groups, admin, access].into_iter().find_map(|family| family(shape));
+    let built = [data, groups, transactions, admin, access].into_iter().find_map(|family| family(shape));
     built.unwrap_or_else(|| panic!("give {:?} a shape here", shape.key))
 }
 
@@ -131,6 +131,35 @@ fn groups(s: &Shape) -> Built {
         }
         ApiKey::DeleteGroups => request!(s, DeleteGroupsRequest, groups_names: s.names(|id| id)),
         ApiKey::ListGroups => request!(s, ListGroupsRequest, states_filter: s.names(|state| state)),
+        _ => return None,
+    })
+}
+
+fn transactions(s: &Shape) -> Built {
+    Some(match s.key {
+        ApiKey::AddPartitionsToTxn => {
+            use add_partitions_to_txn_request::*;
+            let topic =
+                |name| with!(AddPartitionsToTxnTopic, name: name, partitions: s.indexes(|index| index));
+            request!(s, AddPartitionsToTxnRequest, v3_and_below_transactional_id: s.name(), v3_and_below_topics: s.names(topic))
+        }
+        ApiKey::AddOffsetsToTxn => {
+            request!(s, AddOffsetsToTxnRequest, transactional_id: s.name(), group_id: s.name())
+        }
+        ApiKey::EndTxn => request!(s, EndTxnRequest, transactional_id: s.name(), committed: s.switch),
+        ApiKey::TxnOffsetCommit => {
+            use txn_offset_commit_request::*;
+            let partition = |index| with!(TxnOffsetCommitRequestPartition, partition_index: index, committed_metadata: Some(s.text()));
+            let topic =
+                |name| with!(TxnOffsetCommitRequestTopic, name: name, partitions: s.indexes(partition));
+            request!(s, TxnOffsetCommitRequest, transactional_id: s.name(), group_id: GroupId("g".into()), topics: s.names(topic))
+        }
+        ApiKey::DescribeTransactions => {
+            request!(s, DescribeTransactionsRequest, transactional_ids: s.names(|id| id))
+        }
+        ApiKey::ListTransactions => {
+            request!(s, ListTransactionsRequest, state_filters: s.names(|state| state))
+        }
         _ => return None,
     })
 }

@@ -92,6 +92,8 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "group.max.session.timeout.ms" => dice.between(HOUR_MS / 2, HOUR_MS),
         "group.consumer.session.timeout.ms" => dice.between(6000, 45_000),
         "offsets.retention.minutes" => dice.scale(1, 4),
+        "transaction.max.timeout.ms" => dice.between(HOUR_MS / 4, HOUR_MS),
+        "transactional.id.expiration.ms" => dice.scale(1000, HOUR_MS),
         "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
