@@ -10,8 +10,18 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item};
 
 /// The others encode only JSON, in which fields have names.
-const CRATES: [&str; 9] =
-    ["auth", "base", "groups", "membership", "metadata", "node", "quorum", "replication", "storage"];
+const CRATES: [&str; 10] = [
+    "auth",
+    "base",
+    "groups",
+    "membership",
+    "metadata",
+    "node",
+    "quorum",
+    "replication",
+    "storage",
+    "transactions",
+];
 
 #[test]
 fn stored_and_sent_types_keep_their_layouts() {

@@ -13,7 +13,7 @@ use crate::context::{Context, World};
 use crate::fence::Fence;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
-use crate::pending::{self, Pending, TransactionKey};
+use crate::pending::{Pending, PendingOffset, TransactionKey};
 use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
@@ -245,7 +245,7 @@ impl Group {
                 self.offsets.restore(id, entry, fence);
             }
             Key::Pending(transaction, id) => {
-                let entry: Option<pending::Entry> = read(value)?;
+                let entry: Option<PendingOffset> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
                 self.pending.set(transaction, id, entry);
             }

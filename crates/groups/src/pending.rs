@@ -25,7 +25,7 @@ const OVERDUE_AFTER: Threshold<Duration> = threshold!(
 pub type TransactionKey = (i64, u64);
 
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
+pub struct PendingOffset {
     position: Position,
     epoch: i16,
     /// Among those that are pending in the group.
@@ -36,7 +36,7 @@ pub struct Entry {
 
 #[derive(Default)]
 pub struct Pending {
-    entries: BTreeMap<(TransactionKey, PartitionId), Entry>,
+    entries: BTreeMap<(TransactionKey, PartitionId), PendingOffset>,
     bytes: usize,
     next_order: u64,
     overdue: Moment,
@@ -74,7 +74,7 @@ impl Pending {
         }
         let (transaction, order) = ((producer.id, number), self.next_order);
         for (id, position) in positions {
-            let entry = Entry { position, epoch: producer.epoch, order, owner: cx.owner };
+            let entry = PendingOffset { position, epoch: producer.epoch, order, owner: cx.owner };
             cx.save(Key::Pending(transaction, id), &entry);
             self.set(transaction, id, Some(entry));
         }
@@ -89,7 +89,7 @@ impl Pending {
 
     /// Drops what others were to commit before this transaction commits the same offsets.
     pub fn drop_superseded_by(&mut self, cx: &mut Context, winner: TransactionKey) {
-        let is_superseded = |(&key, entry): (&(TransactionKey, PartitionId), &Entry)| {
+        let is_superseded = |(&key, entry): (&(TransactionKey, PartitionId), &PendingOffset)| {
             self.entries.get(&(winner, key.1)).is_some_and(|later| later.order > entry.order).then_some(key)
         };
         let doomed = BTreeSet::from_iter(self.entries.iter().filter_map(is_superseded));
@@ -128,7 +128,7 @@ impl Pending {
     }
 
     /// In memory only.
-    pub fn set(&mut self, transaction: TransactionKey, id: PartitionId, entry: Option<Entry>) {
+    pub fn set(&mut self, transaction: TransactionKey, id: PartitionId, entry: Option<PendingOffset>) {
         self.bytes -= self.entries.remove(&(transaction, id)).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);

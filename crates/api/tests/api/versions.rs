@@ -58,10 +58,9 @@ fn old_librdkafka_finds_the_versions_that_turn_its_features_on() {
 fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
     let mut cluster = Cluster::new(1);
     cluster.commit([Record::VersionRaised(Version(10))]);
-    let [feature] = &cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features[..] else {
-        panic!()
-    };
-    assert_eq!((&*feature.name, feature.max_version_level), ("shoal.version", 10));
+    let features = cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features;
+    let levels = Vec::from_iter(features.iter().map(|feature| (&*feature.name, feature.max_version_level)));
+    assert_eq!(levels, [("shoal.version", 10), ("transaction.version", 2)]);
 
     cluster.commit([Record::VersionRaised(Version(8))]);
     let client = cluster.connect(0);
@@ -99,7 +98,7 @@ fn a_client_that_reached_the_wrong_broker_is_served_for_a_second_and_one_of_anot
 
 #[test]
 fn what_is_not_spoken_closes_the_connection() {
-    for (key, version) in [(0, 2), (0, 14), (1, 3), (3, -1), (24, 0), (-1, 0), (999, 0)] {
+    for (key, version) in [(0, 2), (0, 14), (1, 3), (3, -1), (24, 4), (27, 1), (-1, 0), (999, 0)] {
         let refusal = Request::parse(bare_frame(key, version, &[0; 64])).unwrap_err();
         assert_eq!(refusal, Malformed::Unsupported { key, version });
     }
