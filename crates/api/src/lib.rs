@@ -347,6 +347,7 @@ impl Api {
             shedding: Default::default(),
             busiest: None,
             kept_busy: None,
+            transactions: self.transactions.coordinator.tally(now.at),
             throttling: self.connections.throttles.report(now.at),
         }
     }

@@ -1,7 +1,8 @@
 //! Consumer groups as an onlooker sees them: their members, and how far behind they are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use kafka_protocol::ResponseError::{
     self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed,
 };
@@ -141,8 +142,7 @@ impl Client {
         let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
         let mut listed = self.call_once(there, &request).await?;
         check(listed.error_code, None)?;
-        let tag = listed.unknown_tagged_fields.get(&UNLISTED_TAG).and_then(|bits| bits[..].try_into().ok());
-        let unlisted = tag.map_or(0, u64::from_be_bytes);
+        let unlisted = unlisted(&listed.unknown_tagged_fields);
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
         if listed.groups.is_empty() {
             return Ok((Groups::default(), unlisted));
@@ -241,11 +241,15 @@ impl Client {
     }
 }
 
+pub(crate) fn unlisted(tagged: &BTreeMap<i32, Bytes>) -> u64 {
+    tagged.get(&UNLISTED_TAG).and_then(|bits| bits[..].try_into().ok()).map_or(0, u64::from_be_bytes)
+}
+
 fn find_coordinator(group: &str) -> FindCoordinatorRequest {
     FindCoordinatorRequest::default().with_coordinator_keys(vec![group_id(group).0])
 }
 
-fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
+pub(crate) fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
     let found = only(&response.coordinators)?;
     check(found.error_code, found.error_message.as_deref()).map(|()| found.node_id)
 }

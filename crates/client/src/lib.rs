@@ -16,6 +16,7 @@ mod metadata;
 mod offsets;
 mod operator;
 mod security;
+mod transactions;
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
 pub use offsets::{Edge, Offsets};
 pub use security::{Login, Mechanism, Security};
+pub use transactions::{Transaction, Transactions};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -113,6 +113,14 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
     page.counter("shoal_refused_after_eviction_total", "Batches refused because they may have been retries of those.", sample.load.refused_after_eviction);
+    let transactions = &sample.load.transactions;
+    page.counter("shoal_transactions_committed_total", "Transactions that it has decided to commit, as their coordinator.", transactions.committed);
+    page.counter("shoal_transactions_aborted_total", "Those that their producer, or its successor, has had aborted.", transactions.aborted);
+    page.counter("shoal_transactions_timed_out_total", "Those that it has aborted because they were open too long.", transactions.timed_out);
+    page.gauge("shoal_transactions_open", "Open transactions that it coordinates.", transactions.open);
+    page.gauge("shoal_oldest_transaction_seconds", "For how long it has seen the oldest of them open, or 0.", transactions.longest_open.as_secs_f64());
+    page.gauge("shoal_transactional_ids", "Transactional ids that it coordinates.", transactions.ids);
+    page.gauge("shoal_transaction_state_bytes", "Its memory for those. New ids are refused past 256 MiB.", transactions.bytes);
 }
 
 #[rustfmt::skip]

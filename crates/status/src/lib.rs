@@ -16,6 +16,6 @@ pub use census::{Counts, TopicSummary};
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use question::{Question, UNLISTED_TAG};
-pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling};
+pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
 pub use traffic::{Meter, Second, Traffic, Waits};

@@ -63,6 +63,20 @@ pub struct Load {
     /// What long requests and strangers have lately taken of the data thread in one second, if peers could notice that.
     pub kept_busy: Option<Duration>,
     pub throttling: Throttling,
+    pub transactions: TransactionTally,
+}
+
+/// Of the transactions that a broker coordinates. The first three count its decisions since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionTally {
+    pub committed: u64,
+    pub aborted: u64,
+    pub timed_out: u64,
+    pub open: usize,
+    /// As far as this coordinator has seen.
+    pub longest_open: Duration,
+    pub ids: usize,
+    pub bytes: usize,
 }
 
 /// A tenant that has lately taken much of the data thread. Its name is not for pages that need no login.

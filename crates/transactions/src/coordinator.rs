@@ -10,6 +10,7 @@ use shoal_base::{
 use shoal_coordinator::{Readiness, Runtime, Ticket};
 use shoal_metadata::Image;
 use shoal_replication::{Replicas, Waiter};
+use shoal_status::TransactionTally;
 
 use crate::limits::{LONGEST_ID, Room};
 use crate::producer_ids::ProducerIds;
@@ -24,20 +25,7 @@ pub struct Shared {
     pub producer_ids: ProducerIds,
     /// It counts the ids of the shards that serve.
     pub room: Room,
-    pub tally: Tally,
-}
-
-/// For metrics. The first three count since the broker started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
-    pub committed: u64,
-    pub aborted: u64,
-    pub timed_out: u64,
-    pub open: usize,
-    /// As far as this coordinator has seen.
-    pub longest_open: Duration,
-    pub ids: usize,
-    pub bytes: usize,
+    pub tally: TransactionTally,
 }
 
 #[derive(Default)]
@@ -153,9 +141,9 @@ impl Coordinator {
         self.runtime.deadline()
     }
 
-    pub fn tally(&self, now: Moment) -> Tally {
+    pub fn tally(&self, now: Moment) -> TransactionTally {
         let open = || self.runtime.shards().flat_map(Shard::open_since);
-        Tally {
+        TransactionTally {
             open: open().count(),
             longest_open: open().min().map_or(Duration::ZERO, |since| now - since),
             ids: self.runtime.shards().map(Shard::ids).sum(),

@@ -21,7 +21,7 @@ mod state;
 use shoal_base::PartitionId;
 use shoal_metadata::{Admin, Image, Topic};
 
-pub use coordinator::{Coordinator, Tally};
+pub use coordinator::Coordinator;
 pub use question::{Answer, Asked, Description, Flow, Outcome, Phase, Question, Refusal, Summary};
 
 pub const TOPIC: &str = Topic::OF_TRANSACTIONS;

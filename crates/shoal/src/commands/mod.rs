@@ -21,6 +21,7 @@ mod seeds;
 mod settings;
 mod status;
 mod topic;
+mod transaction;
 mod unheard;
 mod up;
 mod user;
@@ -54,6 +55,8 @@ pub enum Command {
     Consume(consume::Args),
     /// List and describe consumer groups, with their lag
     Group(group::Args),
+    /// List and describe open transactions, or abort one
+    Transaction(transaction::Args),
     /// List, make and delete the users that can log in
     User(user::Args),
     /// Show and change what each user may do
@@ -107,6 +110,7 @@ impl Command {
             Self::Produce(args) => produce::run(args),
             Self::Consume(args) => consume::run(args),
             Self::Group(args) => group::run(args),
+            Self::Transaction(args) => transaction::run(args),
             Self::User(args) => user::run(args),
             Self::Acl(args) => acl::run(args),
             Self::Quota(args) => quota::run(args),

@@ -36,6 +36,7 @@ mod streams;
 mod tls;
 mod tools;
 mod topics;
+mod transactions;
 mod transcripts;
 mod up;
 mod upgrade;

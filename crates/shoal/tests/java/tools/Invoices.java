@@ -1,0 +1,25 @@
+import java.util.*;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.*;
+
+/** Writes an invoice for each trip exactly once, by way of a repartition topic and a store that would show a trip twice. */
+public class Invoices {
+    public static void main(String[] args) {
+        var settings = new Properties();
+        settings.putAll(Map.of("bootstrap.servers", args[0], "application.id", "billing", "group.instance.id", args[1], "state.dir", args[2]));
+        settings.putAll(Map.of("default.key.serde", Serdes.StringSerde.class, "default.value.serde", Serdes.StringSerde.class));
+        settings.putAll(Map.of("processing.guarantee", "exactly_once_v2", "max.poll.records", 10, "commit.interval.ms", 10));
+
+        var builder = new StreamsBuilder();
+        builder.<String, String>stream("trips")
+                .groupBy((key, trip) -> "invoice-" + trip)
+                .reduce((billed, again) -> billed + " twice")
+                .toStream()
+                .to("invoices");
+        var streams = new KafkaStreams(builder.build(), settings);
+        streams.setStateListener((now, before) -> {
+            if (now == KafkaStreams.State.ERROR) Runtime.getRuntime().halt(1);
+        });
+        streams.start();
+    }
+}
