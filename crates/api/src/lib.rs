@@ -7,6 +7,7 @@
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
+//! - `transactions`: what producers and tools ask of `shoal-transactions`.
 //! - `admin`: changes, which the controller decides.
 //! - `fence`: requests that may be older than a change which they would undo.
 //! - `operator`: what Shoal's own tools ask.
@@ -23,19 +24,20 @@ mod failure;
 mod fence;
 mod groups;
 mod handler;
+mod inquiries;
 mod operator;
 mod quotas;
 mod request;
 mod security;
 mod table;
 mod topics;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
-use shoal_groups::Coordinator;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, FencingToken, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
@@ -44,13 +46,12 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{
-    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, ProducerIds, Produces, Recompressing,
-};
+use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::Point;
-use crate::groups::Inquiries;
+use crate::groups::Groups;
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
+use crate::transactions::{OffsetPermits, Transactions};
 
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
@@ -114,7 +115,6 @@ pub struct Api {
     produces: Produces,
     participant: Participant,
     pace: Pace,
-    producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
     missing_topics: MissingTopics,
@@ -126,7 +126,9 @@ pub struct Api {
     /// The requests that go to their handlers once their clients are shown to be there.
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
-    groups: Inquiries,
+    groups: Groups,
+    transactions: Transactions,
+    offset_permits: OffsetPermits,
 }
 
 impl Api {
@@ -144,7 +146,6 @@ impl Api {
             produces: Produces::default(),
             participant: Participant::new(seed),
             pace: Pace::default(),
-            producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
             missing_topics: MissingTopics::default(),
@@ -154,7 +155,9 @@ impl Api {
             gate: Gate::default(),
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
-            groups: Inquiries::new(seed),
+            groups: Groups::new(seed),
+            transactions: Transactions::default(),
+            offset_permits: OffsetPermits::new(seed),
         }
     }
 
@@ -266,6 +269,7 @@ impl Api {
             None => handler.handle(self, Call { now, replicas, to }),
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
+        self.transactions.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.forwarded_requests.answer_at_once(connection, replicas.image(), &mut self.connections);
     }
 
@@ -317,6 +321,7 @@ impl Api {
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
+        self.transactions.coordinator.handle_image(replicas.image());
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
@@ -342,6 +347,7 @@ impl Api {
             shedding: Default::default(),
             busiest: None,
             kept_busy: None,
+            transactions: self.transactions.coordinator.tally(now.at),
             throttling: self.connections.throttles.report(now.at),
         }
     }
@@ -357,7 +363,8 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
-        self.groups.begin_poll();
+        self.groups.inquiries.begin_poll();
+        self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
         while let Some((connection, present)) = self.connections.next_present(now.at) {
@@ -367,6 +374,8 @@ impl Api {
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
+            self.poll_offset_permits(now, replicas);
+            self.transactions.poll(now, replicas, &mut self.connections);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
             if !self.take_notices(now, replicas) {
@@ -405,6 +414,8 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
+            self.transactions.deadline(),
+            self.offset_permits.deadline(),
         ])
     }
 
@@ -425,17 +436,23 @@ impl Api {
         let mut any = false;
         while let Some((from, message)) = replicas.next_transaction() {
             any = true;
-            self.handle_transaction_for_partition(now, from, message, replicas);
+            self.handle_transaction_message(now, from, message, replicas);
         }
         while let Some(notice) = replicas.next_notice() {
             any = true;
-            let coordinator = &mut self.groups.coordinator;
+            let (groups, transactions) = (&mut self.groups.coordinator, &mut self.transactions.coordinator);
             match notice {
-                Notice::Written(waiter, outcome) if Coordinator::owns(waiter) => {
-                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                Notice::Written(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
+                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                }
+                Notice::Confirmed(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
+                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                }
+                Notice::Written(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
+                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Confirmed(waiter, outcome) => {
-                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
+                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Written(waiter, outcome) if Markers::owns(waiter) => {
                     self.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas);
@@ -445,7 +462,8 @@ impl Api {
                 }
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
-                    coordinator.handle_elected(replicas.image(), id);
+                    groups.handle_elected(now, replicas.image(), id);
+                    transactions.handle_elected(now, replicas.image(), id);
                     self.participant.watch(now, id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
@@ -455,7 +473,8 @@ impl Api {
                     self.wake(id);
                 }
                 Notice::Deposed(id) => {
-                    coordinator.handle_deposed(id);
+                    groups.handle_deposed(id);
+                    transactions.handle_deposed(id);
                     self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);

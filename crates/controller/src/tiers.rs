@@ -163,7 +163,7 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
         )
     } else if image.version < Version::SECOND {
         format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::SECOND)
-    } else if name.starts_with("__") {
+    } else if Topic::is_internal(name) {
         "An internal topic stays local; leave remote.storage.enable out.".to_owned()
     } else if image.tiers.store.is_none() {
         "remote.storage.enable needs an object store, and no broker has reached one; start every broker with --object-store."

@@ -249,6 +249,7 @@ impl Cluster {
                 let peer = self.far_end(link, me);
                 self.brokers[peer].replicas.handle_link_down(self.now, link);
             }
+            replication::Output::ObjectStore(_) => unreachable!("no broker here has one"),
             replication::Output::Disk(job) => {
                 let Broker { replicas, disk, .. } = &mut self.brokers[me];
                 replicas.handle_disk(self.now, job.run(disk));
