@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
-    BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal, TierRequest,
-    Topic, TopicConfig, words,
+    BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal,
+    TierRequest, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -63,7 +63,8 @@ impl TierRequests {
                 hear_proposal(draft, from, proposal);
             }
         }
-        let rest = (REST_PER_PARTITION * draft.image().partition_count() as u32).clamp(SHORTEST_REST, LONGEST_REST);
+        let rest =
+            (REST_PER_PARTITION * draft.image().partition_count() as u32).clamp(SHORTEST_REST, LONGEST_REST);
         self.rest_until = draft.now() + if self.proposals.is_empty() { rest } else { SHORTEST_REST };
     }
 }
@@ -105,7 +106,9 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
         push(draft, TierChange::Moved(id, after));
     }
     if known != bad_objects {
-        if let Some(new) = bad_objects.iter().find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end)) {
+        if let Some(new) =
+            bad_objects.iter().find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end))
+        {
             let name = words::partitions(draft.image(), &[id]);
             draft.note_trouble(format!("in the object store, {new} in {name}"));
         }
@@ -139,7 +142,10 @@ pub fn check_defaults(image: &Image, settings: &Settings) -> Result<(), Refusal>
     match tiered.find(|it| settings.config_of(&it.name, &it.config).retention.compact) {
         Some(topic) => Err(Refusal::new(
             RefusalKind::InvalidConfig,
-            format!("{} is tiered, and cannot be compacted; first give it cleanup.policy=delete.", topic.name),
+            format!(
+                "{} is tiered, and cannot be compacted; first give it cleanup.policy=delete.",
+                topic.name
+            ),
         )),
         None => Ok(()),
     }
@@ -151,10 +157,13 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
     let is_unfit = |(id, trouble): &(_, &_)| image.is_live(*id) && !matches!(trouble, StoreTrouble::Away(_));
     let unfit = image.tiers.troubles.iter().map(|(&id, trouble)| (id, trouble)).filter(is_unfit);
     let unfit = Vec::from_iter(unfit.map(|(id, _)| id));
-    let has_objects = || topic.is_some_and(|it| image.tiers.of_topic(it.id).any(|(_, tier)| !tier.is_empty()));
+    let has_objects =
+        || topic.is_some_and(|it| image.tiers.of_topic(it.id).any(|(_, tier)| !tier.is_empty()));
     let objection = if let Some(conflict) = image.settings().config_of(name, config).tiering_conflict() {
         conflict.to_owned()
-    } else if is_wanted == topic.is_some_and(|it| it.config.tiering.is_enabled) || !is_wanted && !has_objects() {
+    } else if is_wanted == topic.is_some_and(|it| it.config.tiering.is_enabled)
+        || !is_wanted && !has_objects()
+    {
         return Ok(());
     } else if !is_wanted {
         format!(

@@ -146,10 +146,17 @@ impl LocalCluster {
     /// Until then a tiered topic would be refused.
     pub fn await_object_store(&mut self) -> Result<()> {
         let (deadline, address) = (Instant::now() + TIME_TO_FIND_STORE, self.layout.address(0).to_string());
-        while !self.ask(async |client| client.status_at(&address).await).is_ok_and(|it| it.object_store.is_some()) {
+        while !self
+            .ask(async |client| client.status_at(&address).await)
+            .is_ok_and(|it| it.object_store.is_some())
+        {
             self.check_alive()?;
             let log = self.layout.log(0);
-            ensure!(Instant::now() < deadline, "no broker can write to the object store; see {}", log.display());
+            ensure!(
+                Instant::now() < deadline,
+                "no broker can write to the object store; see {}",
+                log.display()
+            );
             sleep(POLL);
         }
         Ok(())

@@ -18,8 +18,8 @@ use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, ElectionHistory, Event, Fences,
-    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings, TierChange, Tiers,
-    Topic,
+    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings,
+    TierChange, Tiers, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;

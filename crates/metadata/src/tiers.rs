@@ -177,7 +177,8 @@ impl Tiers {
 
     /// Those that build this from nothing.
     pub(crate) fn changes(&self) -> impl Iterator<Item = TierChange> {
-        let troubles = self.troubles.iter().map(|(&id, it)| TierChange::TroubleReported(id, Some(it.clone())));
+        let troubles =
+            self.troubles.iter().map(|(&id, it)| TierChange::TroubleReported(id, Some(it.clone())));
         (self.store.map(TierChange::StoreMarked).into_iter())
             .chain(troubles)
             .chain(self.partitions.iter().map(|(&id, &tier)| TierChange::Moved(id, tier)))

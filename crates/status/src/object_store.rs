@@ -26,10 +26,14 @@ impl ObjectStore {
             marker,
             tiered_topics: image.topics().filter(|it| it.config.tiering.is_enabled).count(),
             brokers_failing: Vec::new(),
-            bad_objects: bad.map(|(id, bad)| format!("{bad} in {}", words::partitions(image, &[id]))).collect(),
+            bad_objects: bad
+                .map(|(id, bad)| format!("{bad} in {}", words::partitions(image, &[id])))
+                .collect(),
         };
         if store.tiered_topics + tiers.deleted_topics.len() > 0 {
-            store.brokers_failing.extend(tiers.troubles.keys().filter(|&&it| image.is_live(it)).map(|it| it.0));
+            store
+                .brokers_failing
+                .extend(tiers.troubles.keys().filter(|&&it| image.is_live(it)).map(|it| it.0));
         }
         Some(store)
     }
@@ -50,7 +54,8 @@ impl ObjectStore {
             );
         }
         let mut by_advice = BTreeMap::<_, (&StoreTrouble, Vec<_>)>::new();
-        for (&id, trouble) in image.tiers.troubles.iter().filter(|it| self.brokers_failing.contains(&it.0.0)) {
+        for (&id, trouble) in image.tiers.troubles.iter().filter(|it| self.brokers_failing.contains(&it.0.0))
+        {
             let advice = match trouble {
                 StoreTrouble::NotConfigured => "Give every broker the same --object-store.".to_owned(),
                 StoreTrouble::OtherStore => format!(
@@ -58,7 +63,8 @@ impl ObjectStore {
                     self.marker
                 ),
                 StoreTrouble::Away(_) => {
-                    "Writes go on. Old records cannot be read, and the disks keep new ones until it is back.".to_owned()
+                    "Writes go on. Old records cannot be read, and the disks keep new ones until it is back."
+                        .to_owned()
                 }
             };
             by_advice.entry(advice).or_insert((trouble, Vec::new())).1.push(id);

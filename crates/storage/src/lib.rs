@@ -45,8 +45,8 @@ pub use job::{Done, Job, Lane};
 pub use limits::Limits;
 pub use log::{
     Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
-    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, Vintage, SharedTransactions,
-    Transactions,
+    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
+    Transactions, Vintage,
 };
 pub use reads::Reader;
 pub use repair::Patch;

@@ -16,7 +16,8 @@ use crate::{leading, reads, upkeep};
 /// No more are ever under way at once.
 pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
 const DELETED_AT_ONCE: usize = 1000;
-const MARKER_TEXT: &str = "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
+const MARKER_TEXT: &str =
+    "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
 /// Every call blocks. One that fails may have taken effect, or may yet. Only an object that is not there is `NotFound`.
 pub trait ObjectStore {
@@ -40,7 +41,11 @@ pub(crate) enum Work {
     FindMarker,
     Upload(Box<Name>, Vec<Batches>, Vec<Aborted>),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
-    List { after: Offset, before: Offset, time: Option<i64> },
+    List {
+        after: Offset,
+        before: Offset,
+        time: Option<i64>,
+    },
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
@@ -63,7 +68,9 @@ pub(crate) enum Outcome {
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
-    Bad { is_missing: bool },
+    Bad {
+        is_missing: bool,
+    },
 }
 
 pub(crate) enum Failure {
@@ -97,11 +104,17 @@ impl Place<'_> {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
             Work::Upload(name, pieces, aborted) => self.upload(*name, pieces, aborted)?,
-            Work::List { after, before, time } => return self.search(after, before, time).map(Outcome::Listing),
+            Work::List { after, before, time } => {
+                return self.search(after, before, time).map(Outcome::Listing);
+            }
             Work::Index(name) => {
                 let range = name.bytes..name.bytes.saturating_add(name.index_bytes.into());
-                let Some(bytes) = self.read(&name, range)? else { return Ok(Outcome::Bad { is_missing: true }) };
-                return Ok(Index::read(&name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index));
+                let Some(bytes) = self.read(&name, range)? else {
+                    return Ok(Outcome::Bad { is_missing: true });
+                };
+                return Ok(
+                    Index::read(&name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index)
+                );
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
             Work::Sweep(start) => return self.sweep(start),
@@ -162,7 +175,10 @@ impl Place<'_> {
             let mut found = self.store.list(self.folder, &last_key, most)?;
             objects.extend(found.iter().filter_map(|(key, bytes)| {
                 let name = Name::parse(self.folder, key)?;
-                Some(Listed { name, has_its_size: name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes) })
+                Some(Listed {
+                    name,
+                    has_its_size: name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes),
+                })
             }));
             let is_whole = found.len() < most;
             if is_whole || objects.len() >= most {

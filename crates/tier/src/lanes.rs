@@ -81,9 +81,15 @@ impl Lanes {
         self.failures += 1;
         let trouble = match failure {
             Failure::OtherStore => StoreTrouble::OtherStore,
-            Failure::Away(error) => StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect()),
+            Failure::Away(error) => {
+                StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect())
+            }
         };
-        *failing = Some(Failing { trouble, in_a_row: before.map_or(1, |it| it.in_a_row.saturating_add(1)), last: now });
+        *failing = Some(Failing {
+            trouble,
+            in_a_row: before.map_or(1, |it| it.in_a_row.saturating_add(1)),
+            last: now,
+        });
         lane
     }
 
@@ -95,7 +101,9 @@ impl Lanes {
         let is_news = |it: &&Failing| it.in_a_row > 1 || it.trouble == StoreTrouble::OtherStore;
         let failed = self.failing.iter().flatten().find(is_news).map(|it| it.trouble.clone());
         let is_overdue = self.overdue_at().is_some_and(|at| at <= now);
-        failed.or_else(|| is_overdue.then(|| StoreTrouble::Away(format!("a request has taken over {OVERDUE:?}"))))
+        failed.or_else(|| {
+            is_overdue.then(|| StoreTrouble::Away(format!("a request has taken over {OVERDUE:?}")))
+        })
     }
 
     fn overdue_at(&self) -> Option<Moment> {
@@ -103,7 +111,8 @@ impl Lanes {
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
-        let of_failures = self.failing.iter().flatten().flat_map(|it| [it.pauses_until(), it.last + FORGOTTEN_AFTER]);
+        let of_failures =
+            self.failing.iter().flatten().flat_map(|it| [it.pauses_until(), it.last + FORGOTTEN_AFTER]);
         earliest([of_failures.filter(|&at| now < at).min(), self.overdue_at().filter(|&at| now < at)])
     }
 }

@@ -42,7 +42,8 @@ impl Listing {
     }
 
     pub fn holder_of(&self, log: &Log, offset: Offset) -> Option<Holder> {
-        let holders = self.having(offset).map(|&object| Holder { object, until: fits_until(log, &object.name) });
+        let holders =
+            self.having(offset).map(|&object| Holder { object, until: fits_until(log, &object.name) });
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
         holders.filter(|it| offset < it.until).max_by_key(|it| it.object.name.upload)
     }

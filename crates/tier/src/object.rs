@@ -5,9 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{
-    Batch, Batches, Offset, Packer, Threshold, crc32c, decode, encode_onto, threshold,
-};
+use shoal_base::{Batch, Batches, Offset, Packer, Threshold, crc32c, decode, encode_onto, threshold};
 use shoal_storage::Aborted;
 
 use crate::name::Name;
@@ -58,7 +56,8 @@ impl Index {
     pub fn read(name: &Name, bytes: &[u8]) -> Option<Self> {
         let index: Self = (crc32c(bytes) == name.index_checksum).then(|| decode(bytes).ok())??;
         let follows = |pair: &[Block]| {
-            pair[0].end < pair[1].end && pair[0].position.checked_add(pair[0].bytes.into()) == Some(pair[1].position)
+            pair[0].end < pair[1].end
+                && pair[0].position.checked_add(pair[0].bytes.into()) == Some(pair[1].position)
         };
         let (first, last) = (index.blocks.first()?, index.blocks.last()?);
         (first.position == 0 && last.end == name.end && index.blocks.windows(2).all(follows)).then_some(index)

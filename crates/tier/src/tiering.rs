@@ -63,7 +63,23 @@ impl Tiering {
         let (lanes, leading, reads, upkeep, clocks, written, counts) = Default::default();
         let (has_store, is_controller, is_stirred) = (false, false, false);
         let (trouble, stir_at, ask_at, test_at) = (None, None, None, None);
-        Self { me, has_store, is_controller, lanes, leading, reads, upkeep, clocks, trouble, is_stirred, stir_at, ask_at, test_at, written, counts }
+        Self {
+            me,
+            has_store,
+            is_controller,
+            lanes,
+            leading,
+            reads,
+            upkeep,
+            clocks,
+            trouble,
+            is_stirred,
+            stir_at,
+            ask_at,
+            test_at,
+            written,
+            counts,
+        }
     }
 
     /// From now on its driver runs jobs.
@@ -114,7 +130,9 @@ impl Tiering {
     pub fn look_up(&mut self, now: Moment, store: &Store, query: &Query) -> Remote {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id));
         match (led, query.pick) {
-            (Some((led, log)), Pick::AsLateAs(time)) if led.wanted.max_timestamp < time && !led.has_gap(log) => {
+            (Some((led, log)), Pick::AsLateAs(time))
+                if led.wanted.max_timestamp < time && !led.has_gap(log) =>
+            {
                 Remote::Passed
             }
             (Some((led, log)), _) if self.has_store => {
@@ -127,8 +145,9 @@ impl Tiering {
     /// Begins what a look-up is about to need, if the store has time. Returns whether that is here or on its way.
     pub fn load_ahead(&mut self, now: Moment, store: &Store, query: &Query) -> bool {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
-        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
-            .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, folder: &led.folder, log }, query))
+        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp)).is_some_and(
+            |(led, log)| self.reads.load_ahead(&Place { now, id: query.id, folder: &led.folder, log }, query),
+        )
     }
 
     pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
@@ -209,7 +228,10 @@ impl Tiering {
         for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
             let log = store.log(id).expect("a leader's log is open");
             for bad in &led.bad_objects {
-                self.reads.test(&Place { now, id, folder: &led.folder, log }, bad.offsets.start.max(led.wanted.start));
+                self.reads.test(
+                    &Place { now, id, folder: &led.folder, log },
+                    bad.offsets.start.max(led.wanted.start),
+                );
                 self.test_at = Some(now + TEST_AGAIN);
             }
         }
@@ -217,7 +239,8 @@ impl Tiering {
 
     /// An error's words may differ each time, so those on record stay for as long as the trouble does.
     fn review_trouble(&mut self, now: Moment) {
-        let trouble = if self.has_store { self.lanes.trouble(now) } else { Some(StoreTrouble::NotConfigured) };
+        let trouble =
+            if self.has_store { self.lanes.trouble(now) } else { Some(StoreTrouble::NotConfigured) };
         if trouble.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
             match &trouble {
                 Some(trouble) => tracing::warn!("{trouble}"),

@@ -14,7 +14,8 @@ use crate::name::topic_folder;
 
 pub const MOST_JOBS: usize = 1;
 /// A leader that has missed a topic's deletion may still be uploading, so the folder is emptied again after so long.
-const SECOND_PASS_S: Threshold<u64> = threshold!("tier: seconds until a deleted topic is emptied again", 600, 20);
+const SECOND_PASS_S: Threshold<u64> =
+    threshold!("tier: seconds until a deleted topic is emptied again", 600, 20);
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -42,7 +43,10 @@ impl Upkeep {
     pub fn poll(&mut self, now: Moment, image: &Image, own: StoreId, is_controller: bool, lanes: &mut Lanes) {
         let deleted = &image.tiers.deleted_topics;
         self.emptying.retain(|uuid, _| is_controller && deleted.contains(uuid));
-        deleted.iter().filter(|_| is_controller).for_each(|&it| _ = self.emptying.entry(it).or_insert(Pass::First));
+        deleted
+            .iter()
+            .filter(|_| is_controller)
+            .for_each(|&it| _ = self.emptying.entry(it).or_insert(Pass::First));
         let store = image.tiers.store.unwrap_or(own);
         lanes.marker = store.marker(image.cluster).into();
         if image.version < Version::SECOND || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
@@ -65,7 +69,9 @@ impl Upkeep {
             (Task::Empty(uuid), Some(Outcome::Finished)) => {
                 mark!("tier: a deleted topic's objects are deleted");
                 let second = Pass::Second(now + Duration::from_secs(SECOND_PASS_S.get()));
-                self.emptying.entry(uuid).and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
+                self.emptying
+                    .entry(uuid)
+                    .and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
             }
             _ => {}
         }
@@ -79,7 +85,8 @@ impl Upkeep {
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
-        let second_passes = self.emptying.values().filter_map(|it| if let Pass::Second(at) = *it { Some(at) } else { None });
+        let second_passes =
+            self.emptying.values().filter_map(|it| if let Pass::Second(at) = *it { Some(at) } else { None });
         second_passes.filter(|&at| now < at).min()
     }
 }

@@ -268,6 +268,7 @@ impl<'a> Cluster<'a> {
         self.brokers[broker].iter_mut().for_each(|it| it.data.poll(self.now, &mut outputs));
         for output in outputs {
             match output {
+                DataOutput::ObjectStore(_) => unreachable!("no broker here has one"),
                 DataOutput::Serve => self.brokers[broker].iter_mut().for_each(|it| it.serving = true),
                 DataOutput::Reply(connection, frame) => {
                     self.answers.insert(connection.0, frame.to_bytes());

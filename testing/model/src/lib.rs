@@ -9,8 +9,8 @@ pub mod late_requests;
 mod list;
 pub mod read_barrier;
 pub mod replicas;
-pub mod transactions;
 pub mod tiers;
+pub mod transactions;
 mod verdict;
 pub mod voters;
 

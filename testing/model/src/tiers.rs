@@ -140,7 +140,11 @@ impl Tiers {
     fn object_at(&self, it: &State, offset: u8) -> Option<Object> {
         let fitting = it.store.iter().map(|&object| self.fitting_part(it, object));
         let holders = fitting.filter(|object| (object.base..object.end).contains(&offset));
-        if self.keeps(Rule::LatestUploadCounts) { holders.max_by_key(|it| it.uploader) } else { holders.min() }
+        if self.keeps(Rule::LatestUploadCounts) {
+            holders.max_by_key(|it| it.uploader)
+        } else {
+            holders.min()
+        }
     }
 
     /// What a consumer gets for each offset that only the store has. `None` is an error.
@@ -158,7 +162,8 @@ impl Tiers {
             (it.losses, it.other_start) = (it.losses + 1, 0);
             (it.local_start, it.known_from, it.end) = (it.local_start.min(end), it.known_from.min(end), end);
             if end < it.recorded.end && self.keeps(Rule::LeaderGoesOnFromTheEnd) {
-                (it.local_start, it.end, it.known_from) = (it.recorded.end, it.recorded.end, it.recorded.end - 1);
+                (it.local_start, it.end, it.known_from) =
+                    (it.recorded.end, it.recorded.end, it.recorded.end - 1);
             }
             it.records[usize::from(it.end)..].fill(0);
         }
@@ -168,8 +173,10 @@ impl Tiers {
         let Tier { start, end, local_before } = it.wanted;
         let has_any = it.store.iter().any(|object| (object.base..object.end).contains(&end));
         match self.object_at(it, end).filter(|_| self.keeps(Rule::GapIsSearched)) {
-            Some(object) if self.keeps(Rule::FoundObjectFreesNothing) => it.wanted.end = object.end.min(it.local_start),
- Some(object) => it.wanted.end = object.end,
+            Some(object) if self.keeps(Rule::FoundObjectFreesNothing) => {
+                it.wanted.end = object.end.min(it.local_start)
+            }
+            Some(object) => it.wanted.end = object.end,
             None if has_any && self.keeps(Rule::GapIsSearched) => it.wanted.end += 1,
             None if start == end || end < local_before && self.keeps(Rule::OldGapIsADeletion) => {
                 (it.wanted.start, it.wanted.end) = (end + 1, end + 1)
@@ -206,7 +213,8 @@ impl Model for Tiers {
         allow(Step::DeleteElsewhere, self.was_local && is_untouched && it.other_start < it.end);
         allow(Step::HearOfOtherStart, it.local_start < it.other_start);
         for end in it.wanted.end + 1..=it.end {
-            let may_begin = it.upload.is_none() && it.uploads < self.uploads && it.local_start <= it.wanted.end;
+            let may_begin =
+                it.upload.is_none() && it.uploads < self.uploads && it.local_start <= it.wanted.end;
             allow(Step::BeginUpload { end }, may_begin);
         }
         for (is_garbled, is_answered) in [(false, true), (false, false), (true, true)] {
@@ -237,7 +245,8 @@ impl Model for Tiers {
             Step::BeginUpload { end } => {
                 let (base, mut records) = (it.wanted.end, it.records);
                 records[usize::from(end)..].fill(0);
-                it.upload = Some(Object { uploader: (it.epoch, it.uploads), base, end, records, is_garbled: false });
+                it.upload =
+                    Some(Object { uploader: (it.epoch, it.uploads), base, end, records, is_garbled: false });
                 it.uploads += 1;
             }
             Step::FinishUpload { is_garbled, is_answered } => {
@@ -245,7 +254,8 @@ impl Model for Tiers {
                 it.put(object);
                 let has_failed = !is_answered || is_garbled && self.keeps(Rule::UploadIsChecked);
                 if !has_failed && object.base <= it.wanted.end {
-                    it.wanted.local_before = if it.wanted.start == it.wanted.end { it.end } else { it.wanted.local_before };
+                    it.wanted.local_before =
+                        if it.wanted.start == it.wanted.end { it.end } else { it.wanted.local_before };
                     it.wanted.end = it.wanted.end.max(object.end);
                 }
             }
@@ -254,8 +264,9 @@ impl Model for Tiers {
                 it.put(object);
             }
             Step::Expire => {
-                (it.wanted.start, it.wanted.end) = (it.wanted.start + 1, it.wanted.end.max(it.wanted.start + 1));
- it.expired = it.wanted.start;
+                (it.wanted.start, it.wanted.end) =
+                    (it.wanted.start + 1, it.wanted.end.max(it.wanted.start + 1));
+                it.expired = it.wanted.start;
             }
             Step::Ask => it.request = Some((it.epoch, it.wanted)),
             Step::Commit => {
@@ -269,13 +280,15 @@ impl Model for Tiers {
                     };
                     // To skip a gap is no decision to delete.
                     it.deleted = it.deleted.max(it.expired.min(asked.start));
-                    (usize::from(end)..usize::from(it.recorded.end)).for_each(|at| it.tiered[at] = it.records[at]);
+                    (usize::from(end)..usize::from(it.recorded.end))
+                        .for_each(|at| it.tiered[at] = it.records[at]);
                 }
             }
             Step::Trim => it.local_start += 1,
             Step::CloseGap => self.close_gap(&mut it),
             Step::Sweep => {
-                let start = if self.keeps(Rule::DeletionAwaitsTheCommit) { it.recorded } else { it.wanted }.start;
+                let start =
+                    if self.keeps(Rule::DeletionAwaitsTheCommit) { it.recorded } else { it.wanted }.start;
                 it.store = it.store.iter().copied().filter(|object| object.end > start).collect();
             }
             Step::Elect { end } => self.elect(&mut it, end),
@@ -296,24 +309,38 @@ impl Model for Tiers {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no wrong record is served", |model: &Self, it: &State| {
-                model.remote_reads(it).all(|(at, read)| read.is_none_or(|read| read == it.records[usize::from(at)]))
+                model
+                    .remote_reads(it)
+                    .all(|(at, read)| read.is_none_or(|read| read == it.records[usize::from(at)]))
             }),
             Property::always("what has not been deleted can be read", |model: &Self, it: &State| {
                 // After both disasters the log may be unable to tell that an object is of its history.
-                let is_kept = |at| it.rollbacks > 0 && it.losses > 0 && it.store.iter().any(|it| (it.base..it.end).contains(&at));
-                it.has_forgotten || model.remote_reads(it).all(|(at, read)| read.is_some() || at < it.deleted || is_kept(at))
+                let is_kept = |at| {
+                    it.rollbacks > 0
+                        && it.losses > 0
+                        && it.store.iter().any(|it| (it.base..it.end).contains(&at))
+                };
+                it.has_forgotten
+                    || model
+                        .remote_reads(it)
+                        .all(|(at, read)| read.is_some() || at < it.deleted || is_kept(at))
             }),
             Property::always("the start passes only what was deleted", |_, it: &State| {
                 it.has_forgotten && it.rollbacks > 0 || it.recorded.start <= it.deleted
             }),
             Property::always("an uploaded record never changes", |_, it: &State| {
-                (0..usize::from(it.recorded.end)).all(|at| it.tiered[at] == it.records[at] && it.records[at] > 0)
+                (0..usize::from(it.recorded.end))
+                    .all(|at| it.tiered[at] == it.records[at] && it.records[at] > 0)
             }),
             Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
                 // A garbled upload of records that were deleted just then raises a false alarm.
- let is_garbled = it.other_start > 0 && it.store.iter().any(|object| object.is_garbled);
- !is_settled || is_garbled || it.has_forgotten || it.rollbacks > 0 || model.remote_reads(it).all(|it| it.1.is_some())
+                let is_garbled = it.other_start > 0 && it.store.iter().any(|object| object.is_garbled);
+                !is_settled
+                    || is_garbled
+                    || it.has_forgotten
+                    || it.rollbacks > 0
+                    || model.remote_reads(it).all(|it| it.1.is_some())
             }),
         ]
     }

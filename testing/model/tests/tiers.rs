@@ -5,10 +5,18 @@ mod table;
 use shoal_model::tiers::{Rule, Tiers};
 use table::{holds, needs};
 
-const ELECTIONS: Tiers =
-    Tiers { epochs: 2, uploads: 2, losses: 0, rollbacks: 0, was_local: true, store_forgets: false, without: None };
+const ELECTIONS: Tiers = Tiers {
+    epochs: 2,
+    uploads: 2,
+    losses: 0,
+    rollbacks: 0,
+    was_local: true,
+    store_forgets: false,
+    without: None,
+};
 const LOSSES: Tiers = Tiers { epochs: 3, losses: 2, was_local: false, ..ELECTIONS };
-const ROLLBACK: Tiers = Tiers { epochs: 3, losses: 1, rollbacks: 1, uploads: 1, was_local: false, ..ELECTIONS };
+const ROLLBACK: Tiers =
+    Tiers { epochs: 3, losses: 1, rollbacks: 1, uploads: 1, was_local: false, ..ELECTIONS };
 const FORGETFUL_STORE: Tiers = Tiers { epochs: 2, losses: 1, store_forgets: true, ..ELECTIONS };
 
 holds! {

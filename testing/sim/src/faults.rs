@@ -472,6 +472,7 @@ impl Sim {
     pub fn heal(&self) {
         let all = self.brokers();
         info!("* everything is healed");
+        self.heal_store();
         self.set_cut(&all, &all, None);
         self.world().network.weather = Weather::default();
         if let [alone] = all[..] {

@@ -48,5 +48,5 @@ pub use tasks::{Sim, Task};
 pub use trace::traced;
 pub use world::{
     Backup, BadLink, Cut, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation,
-    Weather,
+    StoreWeather, Weather,
 };

@@ -376,7 +376,9 @@ impl Question {
         let uploaded = replicas.image().tiers.get(id).filter(|_| start < leading.log.start());
         let time = match asked {
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
-            MAX_TIMESTAMP => leading.log.max_timestamp().max(uploaded.map(|it| it.max_timestamp)).unwrap_or(0),
+            MAX_TIMESTAMP => {
+                leading.log.max_timestamp().max(uploaded.map(|it| it.max_timestamp)).unwrap_or(0)
+            }
             time @ 0.. => time,
             _ => return Err(ErrorCode::UnsupportedVersion),
         };

@@ -58,7 +58,9 @@ impl TopicConfig {
                 "local.retention.ms and local.retention.bytes need remote.storage.enable=true; set that, or leave them out."
             })
         } else if self.retention.compact {
-            Some("A compacted topic stays local; set cleanup.policy=delete, or leave remote.storage.enable out.")
+            Some(
+                "A compacted topic stays local; set cleanup.policy=delete, or leave remote.storage.enable out.",
+            )
         } else {
             deletes_on_disable.then_some(
                 "remote.log.delete.on.disable must be false: objects go only by retention, or with their records or topic.",

@@ -96,7 +96,8 @@ impl Replicas {
         self.strays.forget(id);
 
         let cx = &mut self.cx;
-        let retention = Retention { grace: image.settings().retention_grace, ..topic.config.local_retention() };
+        let retention =
+            Retention { grace: image.settings().retention_grace, ..topic.config.local_retention() };
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             cx.expiries.call_off(id);
             cx.store.open(id, retention);

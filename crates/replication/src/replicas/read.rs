@@ -88,7 +88,9 @@ impl Replicas {
         if let (Isolation::ReadCommitted, Pick::Bytes(_)) = (read.isolation, read.pick) {
             match aborted {
                 Some(aborted) => span.hide_aborted(&aborted),
-                None => span.hide_aborted(&AbortedBatches::of(cx.log(read.id).aborted_within(span.offsets()))),
+                None => {
+                    span.hide_aborted(&AbortedBatches::of(cx.log(read.id).aborted_within(span.offsets())))
+                }
             }
         }
         if !self.cx.image.skips(read.id).is_empty() {

@@ -34,7 +34,8 @@ impl Replicas {
         if cx.store.set_remote(id, remote) {
             cx.notices.push_back(Notice::Readable(id));
         }
-        let shortfall = tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
+        let shortfall =
+            tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
         match (shortfall, self.roles.get(&id)) {
             (Some(shortfall), None) => return shortfall.make_up(&mut cx.store, id),
             (Some(_), Some(Role::Leader(_))) if !cx.is_reverted => {

@@ -6,13 +6,13 @@ use std::io::{self, IsTerminal};
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 
+use anyhow::Context;
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
-use shoal_metadata::Endpoint;
-use anyhow::Context;
 use shoal_bucket::Bucket;
+use shoal_metadata::Endpoint;
 use shoal_server::{ClientListener, Config, FloatingIp, OAuth, Probe, Protocol, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -243,7 +243,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         lets_everyone_in: args.let_everyone_in,
         admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
         super_users: args.super_users,
-        object_store: args.object_store.map(|url| Bucket::open(&url)).transpose().context("--object-store")?,
+        object_store: args
+            .object_store
+            .map(|url| Bucket::open(&url))
+            .transpose()
+            .context("--object-store")?,
         tls: args.tls_cert.map(|certificate| TlsFiles {
             key: args.tls_key.unwrap_or_else(|| certificate.clone()),
             certificate,

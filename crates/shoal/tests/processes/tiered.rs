@@ -37,7 +37,10 @@ fn clients_see_one_log_through_a_kill_and_the_loss_of_a_disk() {
     it.write_and_trim(20_000..40_000);
     it.write(40_000..41_000);
     it.expect(0..41_000);
-    assert_eq!((it.offset_at(EARLIEST), it.offset_at(0), it.offset_at(between)), ((0, 0), (0, 0), (20_000, 1)));
+    assert_eq!(
+        (it.offset_at(EARLIEST), it.offset_at(0), it.offset_at(between)),
+        ((0, 0), (0, 0), (20_000, 1))
+    );
     assert!(it.offset_at(GREATEST_TIME).0 >= 40_000);
 
     let dead = (0..3).find(|&broker| it.cluster.view(broker).is_err()).unwrap();
@@ -59,7 +62,10 @@ fn writes_go_on_while_the_store_is_away_and_nothing_is_trimmed() {
         it.await_status("the object store is away or slow");
         assert_eq!((it.offset_at(EARLIEST).0, it.offset_at(EARLIEST_LOCAL).0), (0, offsets.start));
         let newest = format!("-C -t {TOPIC} -q -e -o {}", offsets.start);
-        assert_eq!(it.cluster.folder.start("tail", &mut kcat(&it.cluster, &newest)).succeeds().lines().count(), 1_000);
+        assert_eq!(
+            it.cluster.folder.start("tail", &mut kcat(&it.cluster, &newest)).succeeds().lines().count(),
+            1_000
+        );
         it.await_alarm("shoal_cluster_object_store_failing");
 
         it.s3.set_weather(Weather::Delay(Default::default()));
@@ -82,7 +88,8 @@ fn a_corrupt_or_missing_object_is_not_served_and_raises_an_alarm_until_it_is_put
         flipped[7] ^= 1;
         if word == "missing" { fs::remove_file(&path) } else { fs::write(&path, flipped) }.unwrap();
         it.restart();
-        let mut consumer = it.cluster.folder.start("consumer", &mut kcat(&it.cluster, "-C -t trips -q -u -e -E -f %o\\n"));
+        let mut consumer =
+            it.cluster.folder.start("consumer", &mut kcat(&it.cluster, "-C -t trips -q -u -e -f %o\\n"));
         it.await_status(&format!("are {word} in trips"));
         it.await_alarm("shoal_cluster_bad_objects");
         let served = || Vec::from_iter(consumer.output().lines().filter_map(|line| line.parse::<i64>().ok()));
@@ -100,10 +107,13 @@ fn objects_go_with_their_records_and_with_their_topic() {
     let it = Tiered::start();
     (0..3).for_each(|round| it.write_and_trim(round * 1_000..(round + 1) * 1_000));
     let partition = DeleteRecordsPartition::default().with_offset(1_500);
-    let topic = DeleteRecordsTopic::default().with_name(TopicName(TOPIC.into())).with_partitions(vec![partition]);
+    let topic =
+        DeleteRecordsTopic::default().with_name(TopicName(TOPIC.into())).with_partitions(vec![partition]);
     let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(10_000);
     let deleted = it.cluster.ask(async |client| {
-        client.call(Target::Leader(TOPIC, 0), &request, |it| check(it.topics[0].partitions[0].error_code)).await
+        client
+            .call(Target::Leader(TOPIC, 0), &request, |it| check(it.topics[0].partitions[0].error_code, None))
+            .await
     });
     deleted.unwrap();
     it.expect(1_500..3_000);
@@ -130,9 +140,14 @@ fn aborted_records_stay_hidden_in_the_store() {
     it.cluster.folder.start("producer", python.args([&it.cluster.bootstrap(), TOPIC, "20"])).succeeds();
     it.await_trimming(20 * 1_001);
     for (isolation, step) in [("read_committed", 2), ("read_uncommitted", 1)] {
-        let mut consumer = kcat(&it.cluster, &format!("-C -t trips -q -e -f %k\\n -X isolation.level={isolation}"));
+        let mut consumer =
+            kcat(&it.cluster, &format!("-C -t trips -q -e -f %k\\n -X isolation.level={isolation}"));
         let keys = it.cluster.folder.start(isolation, &mut consumer).succeeds();
-        assert!(keys.lines().map(|key| key.parse().unwrap()).eq((0..20).step_by(step).flat_map(|key: i32| [key; 1_000])));
+        assert!(
+            keys.lines()
+                .map(|key| key.parse::<i32>().unwrap())
+                .eq((0..20).step_by(step).flat_map(|key: i32| [key; 1_000]))
+        );
     }
 }
 
@@ -185,7 +200,8 @@ impl Tiered {
     fn write(&self, offsets: Range<i64>) {
         let input = self.cluster.folder.join("input");
         fs::write(&input, String::from_iter(offsets.map(|offset| format!("{offset:0100}\n")))).unwrap();
-        let mut kcat = kcat(&self.cluster, "-P -E -t trips -X enable.idempotence=true -X batch.num.messages=50 -l");
+        let mut kcat =
+            kcat(&self.cluster, "-P -t trips -X enable.idempotence=true -X batch.num.messages=50 -l");
         self.cluster.folder.start("producer", kcat.arg(input)).succeeds();
     }
 
@@ -206,12 +222,13 @@ impl Tiered {
     /// With its leader epoch.
     fn offset_at(&self, time: i64) -> (i64, i32) {
         let partition = ListOffsetsPartition::default().with_timestamp(time);
-        let topic = ListOffsetsTopic::default().with_name(TopicName(TOPIC.into())).with_partitions(vec![partition]);
+        let topic =
+            ListOffsetsTopic::default().with_name(TopicName(TOPIC.into())).with_partitions(vec![partition]);
         let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
         let found = self.cluster.ask(async |client| {
             let found = client.call(Target::Leader(TOPIC, 0), &request, |mut response| {
                 let found = response.topics.remove(0).partitions.remove(0);
-                check(found.error_code).map(|()| (found.offset, found.leader_epoch))
+                check(found.error_code, None).map(|()| (found.offset, found.leader_epoch))
             });
             found.await
         });

@@ -104,7 +104,11 @@ impl Log {
     ///
     /// Segments go whole. Batches that have no segment yet go one by one, since a quiet log may never
     /// get one. Age can take the start past the high watermark. A tiered log keeps whatever has not been uploaded.
-    pub(crate) fn retained_start(&self, retention: &Retention, time: ClusterTime) -> (Offset, Option<Duration>) {
+    pub(crate) fn retained_start(
+        &self,
+        retention: &Retention,
+        time: ClusterTime,
+    ) -> (Offset, Option<Duration>) {
         self.retained_start_within(self.remote().map_or(Offset::MAX, |it| it.end), retention, time)
     }
 

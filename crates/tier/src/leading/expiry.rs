@@ -53,14 +53,18 @@ impl Led {
 
     /// By the tier's clock.
     pub(super) fn time_of(&self, arrived: ClusterTime, local: ClusterTime) -> ClusterTime {
-        ClusterTime { uptime_ms: self.time(local).uptime_ms - local.since(arrived).as_millis() as i64, ..arrived }
+        ClusterTime {
+            uptime_ms: self.time(local).uptime_ms - local.since(arrived).as_millis() as i64,
+            ..arrived
+        }
     }
 
     /// `None` if only a change of the limits or more records can make it expire.
     fn time_left(&self, log: &Log, time: ClusterTime, holder: &Holder) -> Option<Duration> {
         let (retention, name) = (self.limits()?, &holder.object.name);
         let later_bytes = || {
-            self.wanted.bytes.saturating_sub(tier_up_to(name).bytes) + log.least_committed_bytes_after(self.wanted.end)
+            self.wanted.bytes.saturating_sub(tier_up_to(name).bytes)
+                + log.least_committed_bytes_after(self.wanted.end)
         };
         match retention.max_bytes {
             Some(most) if later_bytes() >= most => Some(Duration::ZERO),
@@ -97,7 +101,9 @@ impl Led {
         let mut start = oldest.filter(|_| oldest_left == Some(Duration::ZERO)).map_or(0, |it| it.until);
         // The local records need no store to expire, but those that only the store has must be old enough too.
         let mut remote_left = None;
-        if let Some(age) = retention.max_age.filter(|_| self.wanted.start < log.start() && log.start() < log.end()) {
+        if let Some(age) =
+            retention.max_age.filter(|_| self.wanted.start < log.start() && log.start() < log.end())
+        {
             let (timestamp, arrived) = (self.wanted.max_timestamp, log.arrival_at(log.start()));
             let left = Vintage { timestamp, has_undated: true, arrived }.time_until(age, &retention, time);
             remote_left = Some(left).filter(|it| !it.is_zero());
@@ -116,7 +122,9 @@ impl Led {
 
     /// Returns whether the start has moved.
     pub(super) fn carry_out_expiry(&mut self, log: &Log, confirmed: ClusterTime) -> bool {
-        let Some((start, _)) = self.expiry.found.take_if(|(_, at)| *at < confirmed.uptime_ms) else { return false };
+        let Some((start, _)) = self.expiry.found.take_if(|(_, at)| *at < confirmed.uptime_ms) else {
+            return false;
+        };
         mark!("tier: records expire before they are uploaded", if self.wanted.end < start);
         let last = log.reign_at(start - 1).map(|it| (it.epoch, it.writer));
         self.wanted = self.wanted.merged(Tier { start, end: start, last, ..Tier::default() });
@@ -126,7 +134,9 @@ impl Led {
     /// Objects age only by the running time that is on record, or that the present leader has seen.
     pub(super) fn time_until_clock_is_due(&self, time: ClusterTime) -> Option<Duration> {
         let life = self.limits().and_then(|it| it.max_age).unwrap_or(Duration::MAX);
-        let unrecorded = Duration::from_millis((self.time(time).uptime_ms - self.wanted.clock_ms).max(0) as u64);
-        (!self.wanted.is_empty()).then(|| (life / UNRECORDED_SHARE).clamp(UNRECORDED.0, UNRECORDED.1).saturating_sub(unrecorded))
+        let unrecorded =
+            Duration::from_millis((self.time(time).uptime_ms - self.wanted.clock_ms).max(0) as u64);
+        (!self.wanted.is_empty())
+            .then(|| (life / UNRECORDED_SHARE).clamp(UNRECORDED.0, UNRECORDED.1).saturating_sub(unrecorded))
     }
 }

@@ -25,10 +25,17 @@ impl Led {
             if let Some(holder) = listing.holder_of(log, offset) {
                 mark!("tier: an object that the metadata has forgotten is found again");
                 // It may not have been checked, so no more local copies may go for it.
-                self.extend(log, Tier { end: holder.until.min(local_start), ..tier_up_to(&holder.object.name) });
+                self.extend(
+                    log,
+                    Tier { end: holder.until.min(local_start), ..tier_up_to(&holder.object.name) },
+                );
             } else if is_deleted && listing.having(offset).next().is_none() {
                 mark!("tier: a tier begins behind what was deleted earlier");
-                self.wanted = self.wanted.starting_at(if self.wanted.is_empty() { next } else { next.min(local_before) });
+                self.wanted = self.wanted.starting_at(if self.wanted.is_empty() {
+                    next
+                } else {
+                    next.min(local_before)
+                });
             } else {
                 self.extend(log, Tier { end: next, ..Tier::default() });
                 self.note(Finding::Bad(BadObject { offsets: offset..next, is_missing: true }));
@@ -65,7 +72,10 @@ impl Shortfall {
             return false;
         }
         mark!("tier: a leader goes on behind the uploaded records that its log lacks");
-        tracing::warn!("the log of {id} lacks records that are in the object store, and goes on at offset {}", self.end);
+        tracing::warn!(
+            "the log of {id} lacks records that are in the object store, and goes on at offset {}",
+            self.end
+        );
         store.restart_at(id, self.end, PastProducers::default());
         self.last.into_iter().for_each(|last| store.expect(id, History::ending_with(last, self.end)));
         true

@@ -95,8 +95,12 @@ impl Led {
         match finding {
             Finding::Bad(bad) => {
                 let offsets = bad.offsets.start.max(self.wanted.start)..bad.offsets.end.min(self.wanted.end);
-                let is_known = |it: &BadObject| it.offsets.start < offsets.end && offsets.start < it.offsets.end;
-                if !offsets.is_empty() && self.bad_objects.len() < BadObject::MOST && !self.bad_objects.iter().any(is_known) {
+                let is_known =
+                    |it: &BadObject| it.offsets.start < offsets.end && offsets.start < it.offsets.end;
+                if !offsets.is_empty()
+                    && self.bad_objects.len() < BadObject::MOST
+                    && !self.bad_objects.iter().any(is_known)
+                {
                     tracing::error!("in the folder {} of the object store, {bad}", self.folder);
                     self.bad_objects.push(BadObject { offsets, ..bad });
                 }
@@ -114,7 +118,14 @@ impl Led {
 
 impl Leading {
     /// For a partition that this broker leads, whenever its metadata may have changed.
-    pub fn handle_metadata(&mut self, now: Moment, image: &Image, topic: &Topic, id: PartitionId, clock: Clock) {
+    pub fn handle_metadata(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        topic: &Topic,
+        id: PartitionId,
+        clock: Clock,
+    ) {
         let (recorded, config) = (image.tiers.get(id).unwrap_or_default(), &topic.config);
         let retention = Retention { grace: image.settings().retention_grace, ..config.retention };
         let led = self.led.entry(id).or_insert_with(|| {
@@ -176,13 +187,19 @@ impl Leading {
             let id = *next.expect("it is not empty");
             self.to_list.remove(&id);
             self.last_listed = Some(id);
-            let Some((led, log)) = self.led.get_mut(&id).filter(|it| !it.is_listing).zip(store.log(id)) else { continue };
+            let Some((led, log)) = self.led.get_mut(&id).filter(|it| !it.is_listing).zip(store.log(id))
+            else {
+                continue;
+            };
             let (purpose, work) = match led.has_gap(log) {
-                true => (Purpose::Gap(log.start()), Work::List { after: led.wanted.end, before: 0, time: None }),
+                true => {
+                    (Purpose::Gap(log.start()), Work::List { after: led.wanted.end, before: 0, time: None })
+                }
                 false => (Purpose::Sweep(led.recorded), Work::Sweep(led.recorded.start)),
             };
             led.is_listing = true;
-            self.listings.insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
+            self.listings
+                .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
         }
     }
 
@@ -219,7 +236,10 @@ impl Leading {
 
     pub fn handle_listing(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) {
         let (id, tenure, purpose) = self.listings.remove(&number).expect("the job is of this lane");
-        let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id)) else { return };
+        let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id))
+        else {
+            return;
+        };
         let time = store.timekeeper().time(now);
         led.is_listing = false;
         match (purpose, outcome) {
@@ -252,7 +272,9 @@ impl Leading {
     pub fn proposals(&mut self, image: &Image) -> Vec<TierProposal> {
         let mut proposals = Vec::new();
         self.unrecorded.retain(|&partition| {
-            let Some(led) = self.led.get(&partition).filter(|it| it.retention.is_some()) else { return false };
+            let Some(led) = self.led.get(&partition).filter(|it| it.retention.is_some()) else {
+                return false;
+            };
             let is_shown = led.recorded.merged(led.wanted) == led.recorded
                 && led.bad_objects == image.tiers.bad_objects_of(partition);
             if !is_shown {

@@ -96,7 +96,14 @@ pub fn tier_up_to(name: &Name) -> Tier {
 
 impl Uploads {
     /// Queues the partition if an object is due. Returns how long it is until then.
-    pub fn review(&mut self, now: Moment, time: ClusterTime, id: PartitionId, led: &mut Led, log: &Log) -> Option<Duration> {
+    pub fn review(
+        &mut self,
+        now: Moment,
+        time: ClusterTime,
+        id: PartitionId,
+        led: &mut Led,
+        log: &Log,
+    ) -> Option<Duration> {
         let (from, progress) = (led.after_uploads().end, &mut led.uploads);
         let (enough_bytes, wait) = progress.limits.filter(|_| !progress.is_due)?;
         if from >= log.last_stable() {
@@ -114,13 +121,28 @@ impl Uploads {
         None
     }
 
-    pub fn poll(&mut self, now: Now, led: &mut BTreeMap<PartitionId, Led>, image: &Image, store: &mut Store, lanes: &mut Lanes) {
+    pub fn poll(
+        &mut self,
+        now: Now,
+        led: &mut BTreeMap<PartitionId, Led>,
+        image: &Image,
+        store: &mut Store,
+        lanes: &mut Lanes,
+    ) {
         self.go_on_at = None;
         while !self.due.is_empty() && self.has_room(now.at, lanes) {
             let (id, tenure) = self.due.pop_front().expect("it is not empty");
             let Some(led) = led.get(&id).filter(|it| it.tenure == tenure) else { continue };
             let (base, pieces) = (led.after_uploads().end, Vec::new());
-            self.gathering.push(Gathering { id, tenure, base, pieces, bytes: 0, max_timestamp: -1, has_undated: false });
+            self.gathering.push(Gathering {
+                id,
+                tenure,
+                base,
+                pieces,
+                bytes: 0,
+                max_timestamp: -1,
+                has_undated: false,
+            });
         }
         for mut gathering in std::mem::take(&mut self.gathering) {
             let id = gathering.id;
@@ -150,7 +172,8 @@ impl Uploads {
 
     fn send(&mut self, now: Now, gathered: Gathering, led: &mut Led, store: &Store, lanes: &mut Lanes) {
         let (id, base, end, bytes) = (gathered.id, gathered.base, gathered.end(), gathered.bytes);
-        let (log, time, before) = (store.log(id).expect("it was just read"), store.timekeeper().time(now), led.after_uploads());
+        let (log, time, before) =
+            (store.log(id).expect("it was just read"), store.timekeeper().time(now), led.after_uploads());
         let arrived = led.time_of(log.arrival_at(end - 1), time);
         let name = Name {
             base,
@@ -160,12 +183,21 @@ impl Uploads {
             bytes,
             index_bytes: 0,
             index_checksum: 0,
-            vintage: Vintage { timestamp: gathered.max_timestamp, has_undated: gathered.has_undated, arrived },
+            vintage: Vintage {
+                timestamp: gathered.max_timestamp,
+                has_undated: gathered.has_undated,
+                arrived,
+            },
             bytes_before: before.bytes,
             max_timestamp_before: before.max_timestamp,
         };
         let aborted = log.aborted_within(base..end).copied().collect();
-        let number = lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(name.into(), gathered.pieces, aborted));
+        let number = lanes.begin(
+            now.at,
+            Lane::Uploads,
+            &led.folder,
+            Work::Upload(name.into(), gathered.pieces, aborted),
+        );
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
         led.uploads.sent.push_back((number, name, false));
@@ -175,7 +207,13 @@ impl Uploads {
     }
 
     /// Returns the partition, and by how many bytes its tier has grown.
-    pub fn handle_done(&mut self, number: u64, is_checked: bool, led: &mut BTreeMap<PartitionId, Led>, store: &Store) -> (PartitionId, u64) {
+    pub fn handle_done(
+        &mut self,
+        number: u64,
+        is_checked: bool,
+        led: &mut BTreeMap<PartitionId, Led>,
+        store: &Store,
+    ) -> (PartitionId, u64) {
         let (id, _) = self.under_way.remove(&number).expect("the job is of this lane");
         let Some((led, log)) = led.get_mut(&id).zip(store.log(id)) else { return (id, 0) };
         let Some(at) = led.uploads.sent.iter().position(|it| it.0 == number) else { return (id, 0) };
@@ -206,19 +244,25 @@ impl Gathering {
     }
 
     fn go_on(&mut self, image: &Image, store: &mut Store) -> Gathered {
-        let is_fit = |log: &&Log| log.start() <= self.base && !log.is_outdated() && !log.must_compact_first(self.base);
-        let Some(stable) = store.log(self.id).filter(is_fit).map(Log::last_stable) else { return Gathered::Nothing };
-        let pick = Pick::Bytes(BYTES_A_TURN.min((OBJECT_BYTES.get() - self.bytes) as usize));
-        let found = match store.look_up(&Query { reader: READER, id: self.id, offsets: self.end()..stable, pick }) {
-            Lookup::Loading => return Gathered::Loading,
-            Lookup::Found(span) => span.pieces,
-            // What lies behind damage waits for its repair.
-            Lookup::Damaged => Vec::new(),
+        let is_fit =
+            |log: &&Log| log.start() <= self.base && !log.is_outdated() && !log.must_compact_first(self.base);
+        let Some(stable) = store.log(self.id).filter(is_fit).map(Log::last_stable) else {
+            return Gathered::Nothing;
         };
+        let pick = Pick::Bytes(BYTES_A_TURN.min((OBJECT_BYTES.get() - self.bytes) as usize));
+        let found =
+            match store.look_up(&Query { reader: READER, id: self.id, offsets: self.end()..stable, pick }) {
+                Lookup::Loading => return Gathered::Loading,
+                Lookup::Found(span) => span.pieces,
+                // What lies behind damage waits for its repair.
+                Lookup::Damaged => Vec::new(),
+            };
         let (skips, known) = (image.skips(self.id), self.pieces.len());
         match skips.is_empty() {
             true => self.pieces.extend(found),
-            false => found.into_iter().for_each(|it| it.hide(|header| skips.iter().any(|skip| skip.hides(header)), &mut self.pieces)),
+            false => found.into_iter().for_each(|it| {
+                it.hide(|header| skips.iter().any(|skip| skip.hides(header)), &mut self.pieces)
+            }),
         }
         for header in self.pieces[known..].iter().flat_map(Batches::headers) {
             self.bytes += header.size() as u64;

@@ -86,7 +86,13 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn get(&mut self, now: Moment, id: PartitionId, kind: Kind, offset: Offset) -> Option<(Range<Offset>, Cached)> {
+    pub fn get(
+        &mut self,
+        now: Moment,
+        id: PartitionId,
+        kind: Kind,
+        offset: Offset,
+    ) -> Option<(Range<Offset>, Cached)> {
         let (offsets, slot) = self.slots.find(id, kind, offset)?;
         slot.used = now;
         Some((offsets, slot.cached.clone()))
@@ -101,14 +107,17 @@ impl Cache {
     pub fn insert(&mut self, now: Moment, id: PartitionId, offsets: Range<Offset>, cached: Cached) {
         let (kind, bytes) = match &cached {
             Cached::Listing(listing) => (Kind::Listing, size_of_val(&*listing.objects)),
-            Cached::Index(object) => (Kind::Index, size_of_val(&*object.blocks) + 2 * object.name.index_bytes as usize),
+            Cached::Index(object) => {
+                (Kind::Index, size_of_val(&*object.blocks) + 2 * object.name.index_bytes as usize)
+            }
             Cached::Block(pieces, _) => (Kind::Block, pieces.iter().map(|it| it.len()).sum()),
         };
         let bytes = bytes.max(SMALLEST);
         if self.bytes + bytes > ROOM.get() {
             self.evict(now, bytes);
         }
-        let replaced = self.slots.insert(id, kind, offsets, Slot { cached, bytes, used: now, is_passed: false });
+        let replaced =
+            self.slots.insert(id, kind, offsets, Slot { cached, bytes, used: now, is_passed: false });
         (self.bytes, self.wanted_bytes) = (self.bytes + bytes, self.wanted_bytes + bytes);
         if let Some(old) = replaced {
             self.bytes -= old.bytes;
@@ -147,7 +156,8 @@ impl Cache {
 
     pub fn listings_of(&self, id: PartitionId) -> impl Iterator<Item = &Arc<Listing>> {
         let slots = self.slots.0.range((id, Kind::Listing, 0)..=(id, Kind::Listing, Offset::MAX));
-        slots.filter_map(|(_, (_, slot))| if let Cached::Listing(it) = &slot.cached { Some(it) } else { None })
+        slots
+            .filter_map(|(_, (_, slot))| if let Cached::Listing(it) = &slot.cached { Some(it) } else { None })
     }
 
     pub fn forget_listings(&mut self, id: PartitionId) {

@@ -84,7 +84,9 @@ impl Load {
         match &self.what {
             &What::Listing(before, time) => Work::List { after: self.offsets.start, before, time },
             What::Index(name) => Work::Index(name.clone()),
-            What::Blocks(object, blocks) => Work::Blocks(object.name.into(), blocks.clone(), self.offsets.end),
+            What::Blocks(object, blocks) => {
+                Work::Blocks(object.name.into(), blocks.clone(), self.offsets.end)
+            }
         }
     }
 }

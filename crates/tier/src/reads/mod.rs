@@ -75,7 +75,11 @@ enum Step {
     /// Nothing before this is as late as the time that is sought.
     Skip(Offset),
     /// With the end of what is coming, and its size if that is known.
-    Coming { since: Moment, until: Option<Offset>, bytes: usize },
+    Coming {
+        since: Moment,
+        until: Option<Offset>,
+        bytes: usize,
+    },
     Needs(Load, usize),
     Failed,
 }
@@ -92,22 +96,30 @@ impl Reads {
             }
             match self.step(place, from, time, max_bytes) {
                 Step::Skip(until) => from = until,
-                Step::Block(offsets, pieces, aborted) => match span_of(&pieces, from..query.offsets.end, query.pick) {
-                    span if span.pieces.is_empty() && offsets.end <= query.offsets.end => from = offsets.end,
-                    span => {
-                        if time.is_none() && !span.pieces.is_empty() {
-                            self.follow(place, query.reader, from, &span, offsets.end, max_bytes);
+                Step::Block(offsets, pieces, aborted) => {
+                    match span_of(&pieces, from..query.offsets.end, query.pick) {
+                        span if span.pieces.is_empty() && offsets.end <= query.offsets.end => {
+                            from = offsets.end
                         }
-                        break Remote::Found(span, aborted);
+                        span => {
+                            if time.is_none() && !span.pieces.is_empty() {
+                                self.follow(place, query.reader, from, &span, offsets.end, max_bytes);
+                            }
+                            break Remote::Found(span, aborted);
+                        }
                     }
-                },
+                }
                 Step::Coming { since, .. } => break self.waiting(place, since),
                 Step::Failed => break Remote::Unavailable,
                 Step::Needs(mut load, _) => {
                     if let What::Listing(_, bisects_for) = &mut load.what {
                         (*bisects_for, has_bisected) = (time.filter(|_| !has_bisected), true);
                     }
-                    break if self.loads.ask(place.now, load) { self.waiting(place, place.now) } else { Remote::Unavailable };
+                    break if self.loads.ask(place.now, load) {
+                        self.waiting(place, place.now)
+                    } else {
+                        Remote::Unavailable
+                    };
                 }
             }
         };
@@ -137,14 +149,17 @@ impl Reads {
     pub fn test(&mut self, place: &Place<'_>, offset: Offset) {
         match self.step(place, offset, None, 0) {
             Step::Needs(load, _) => _ = self.loads.ask(place.now, load),
-            Step::Block(offsets, ..) => self.loads.findings.push((place.id, Finding::Sound(offsets.clone(), offsets.end))),
+            Step::Block(offsets, ..) => {
+                self.loads.findings.push((place.id, Finding::Sound(offsets.clone(), offsets.end)))
+            }
             _ => {}
         }
     }
 
     fn step(&mut self, place: &Place<'_>, offset: Offset, time: Option<i64>, load_bytes: usize) -> Step {
         let &Place { now, id, .. } = place;
-        if let Some((offsets, Cached::Block(pieces, aborted))) = self.cache.get(now, id, Kind::Block, offset) {
+        if let Some((offsets, Cached::Block(pieces, aborted))) = self.cache.get(now, id, Kind::Block, offset)
+        {
             return Step::Block(offsets, pieces, aborted);
         }
         if let Some(step) = self.progress(id, Kind::Block, offset) {
@@ -181,16 +196,29 @@ impl Reads {
         self.cache.listings_of(place.id).filter_map(skip).filter(|&until| offset < until).max()
     }
 
-    fn step_in_listing(&mut self, place: &Place<'_>, listing: &Listing, offsets: Range<Offset>, time: Option<i64>) -> Step {
+    fn step_in_listing(
+        &mut self,
+        place: &Place<'_>,
+        listing: &Listing,
+        offsets: Range<Offset>,
+        time: Option<i64>,
+    ) -> Step {
         let offset = offsets.start;
-        if let Some(until) = time.and_then(|time| early_until(place, listing, offsets.end, time)).filter(|&it| offset < it) {
+        if let Some(until) =
+            time.and_then(|time| early_until(place, listing, offsets.end, time)).filter(|&it| offset < it)
+        {
             return Step::Skip(until);
         }
         let (end, is_missing) = match listing.holder_of(place.log, offset) {
-            Some(holder) if Some(holder.object.name.vintage.timestamp) < time => return Step::Skip(holder.until),
+            Some(holder) if Some(holder.object.name.vintage.timestamp) < time => {
+                return Step::Skip(holder.until);
+            }
             Some(holder) if holder.object.has_its_size => {
                 let name = holder.object.name;
-                return Step::Needs(place.load(offset..holder.until, What::Index(name.into())), name.bytes as usize);
+                return Step::Needs(
+                    place.load(offset..holder.until, What::Index(name.into())),
+                    name.bytes as usize,
+                );
             }
             Some(holder) => (holder.until, false),
             None => (listing.next_boundary(offset).min(offsets.end), true),
@@ -235,10 +263,22 @@ impl Reads {
     }
 
     /// Takes note of what a reader has been given from a block, and reads ahead of it.
-    fn follow(&mut self, place: &Place<'_>, reader: Reader, from: Offset, span: &Span, block_end: Offset, max_bytes: usize) {
+    fn follow(
+        &mut self,
+        place: &Place<'_>,
+        reader: Reader,
+        from: Offset,
+        span: &Span,
+        block_end: Offset,
+        max_bytes: usize,
+    ) {
         let (key, next) = ((place.id, reader), span.offsets().end);
         // A fetch that had no room for what it found asks for the same again.
-        let earlier = self.streams.get(&key).filter(|it| (from..=block_end).contains(&it.next)).map_or(0, |it| it.bytes);
+        let earlier = self
+            .streams
+            .get(&key)
+            .filter(|it| (from..=block_end).contains(&it.next))
+            .map_or(0, |it| it.bytes);
         if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
             let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>();
             self.streams.insert(key, Stream { next, bytes, used: place.now });

@@ -69,7 +69,8 @@ pub async fn strand_a_copy(sim: &Sim) {
 }
 
 async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool) {
-    let config = keeping_all(&[("segment.bytes", &dice.scale(1024, 8192).to_string())]);
+    let mut config = keeping_all(&[("segment.bytes", &dice.scale(1024, 8192).to_string())]);
+    config.extend(super::tiers::config_of_new_topic(sim));
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");
@@ -149,7 +150,10 @@ impl Disaster<'_> {
         let mut old_disks = back_up();
         self.partitions = sim.create_topic(&self.topic).await;
         self.partitions.iter().for_each(|partition| crowd.gather_at(sim, partition, ms(50)));
-        sim.sleep(self.dice.span(ms(100), secs(1))).await;
+        // So that records have left the disks, before the backups and after them.
+        let time_to_trim =
+            || if sim.image().tiers.store.is_some() { sim.dice().up_to(secs(6)) } else { ms(0) };
+        sim.sleep(self.dice.span(ms(100), secs(1)) + time_to_trim()).await;
         if !self.forgets_topic && self.dice.chance(0.6) {
             old_disks = back_up();
         }
@@ -164,7 +168,7 @@ impl Disaster<'_> {
             let replicas = self.dice.several(self.topic.copies as usize, sim.brokers());
             _ = sim.reassign(&self.partitions[0], Some(&replicas)).await;
         }
-        sim.sleep(self.dice.span(ms(100), secs(2))).await;
+        sim.sleep(self.dice.span(ms(100), secs(2)) + time_to_trim()).await;
         if self.dice.chance(0.5) {
             crowd.disperse(sim);
             sim.sleep(secs(2)).await;

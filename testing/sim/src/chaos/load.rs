@@ -81,6 +81,13 @@ impl Load {
                         crowd.keep_bookmark(&sim, partition, pace);
                     }
                 }
+                if sim.world().setup.has_object_store {
+                    let name = topic.name.clone();
+                    crowd
+                        .readers
+                        .borrow_mut()
+                        .push(sim.spawn(async move |sim| super::tiers::enable(&sim, &name).await));
+                }
             }
             if has_groups {
                 crowd.seats.get_or_init(|| Seats::fill(&sim, partitions.clone()));

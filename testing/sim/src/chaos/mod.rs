@@ -25,6 +25,7 @@ mod rot;
 mod second_lives;
 mod settings;
 mod take_over;
+mod tiers;
 
 use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
@@ -77,7 +78,7 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
-        has_object_store: false,
+        has_object_store: seed % 3 == 1,
         // These begin as the last release, and may be upgraded amid the faults.
         versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }
@@ -131,8 +132,9 @@ async fn storm(sim: Sim) {
         }
     }
     let address_trouble = addresses::trouble(&sim);
+    let store_trouble = tiers::trouble(&sim);
     nemesis.rage().await;
-    address_trouble.into_iter().for_each(|task| sim.cancel(task));
+    address_trouble.into_iter().chain(store_trouble).for_each(|task| sim.cancel(task));
     sim.grow_disks();
     sim.heal();
     sim.spawn(async |sim| lift_quotas(&sim).await);

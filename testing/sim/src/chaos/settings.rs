@@ -50,13 +50,14 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => {
             return Some("*".to_owned());
         }
+        // Any other needs an object store, and comes from `tiers`.
+        "local.retention.ms" | "local.retention.bytes" | "remote.storage.enable" => {
+            return Some(key.default.to_owned());
+        }
         // These take no other.
-        "local.retention.ms"
-        | "local.retention.bytes"
-        | "remote.copy.lag.ms"
+        "remote.copy.lag.ms"
         | "remote.copy.lag.bytes"
         | "errors.deadletterqueue.group.enable"
-        | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
         // Any other would refuse our operator for good.
         "delete.topic.enable" => return Some(key.default.to_owned()),

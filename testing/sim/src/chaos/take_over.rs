@@ -21,7 +21,7 @@ pub async fn strike(sim: &Sim) {
 
 async fn unfold(sim: &Sim) {
     let (dice, crowd) = (&mut sim.dice(), Rc::<Crowd>::default());
-    let config = keeping_all(&[]);
+    let config = [keeping_all(&[]), super::tiers::config_of_new_topic(sim)].concat();
     let topic =
         NewTopic { name: "precious".to_owned(), partitions: dice.scale(1, 3) as i32, copies: 3, config };
     let partitions = sim.create_topic(&topic).await;

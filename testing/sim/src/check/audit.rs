@@ -58,6 +58,7 @@ impl Sim {
     pub(crate) async fn audit(&self) {
         self.settle().await;
         let partitions = self.partitions();
+        self.audit_tiers(&partitions).await;
         for partition in &partitions {
             self.within(
                 TIME_TO_REPAIR,
@@ -205,7 +206,8 @@ impl World {
             let held = |id: &PartitionId| image.partition(*id).is_some_and(|it| it.replica(broker).is_some());
             let Some(id) = self.id_of(partition).filter(held) else { continue };
             let start = store.log(id).map_or(0, |log| log.start());
-            self.checks.ledger.check_start(partition, start);
+            let deleted = self.deleted_before(id, start);
+            self.checks.ledger.check_start(partition, deleted);
             let (mut position, end) = (start, self.checks.ledger.end(partition));
             let mut held = Vec::new();
             while position < end {

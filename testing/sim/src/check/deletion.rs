@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Date, Offset, PartitionId};
 use shoal_metadata::ReplicaState;
 
+use super::objects::TIME_FOR_THE_STORE;
 use crate::promise::broken;
 use crate::world::World;
 use crate::{Sim, TopicPartition, ms, secs};
@@ -32,7 +33,10 @@ impl World {
                     .replicas
                     .iter()
                     .filter(|it| it.replica_state == ReplicaState::Trusted || !self.checks.may_have_lost);
-                let highest = judged.filter_map(|it| log(it.broker)).map(|log| log.start()).max();
+                let highest = judged
+                    .filter_map(|it| log(it.broker))
+                    .map(|log| self.deleted_before(id, log.start()))
+                    .max();
                 let purged = state.brokers().filter_map(log).map(|log| log.purged()).max();
                 self.checks.ledger.note_purged(&partition, purged.unwrap_or(0));
                 self.checks.ledger.check_start(&partition, highest.unwrap_or(0));
@@ -49,6 +53,9 @@ impl World {
                     }
                 }
                 let synced = |broker| self.start_at(broker, id).filter(|it| it.1).map_or(0, |it| it.0);
+                // Only the metadata settles the start of a tiered partition.
+                let tier = image.is_tiered(topic.id).then(|| image.tiers.get(id).unwrap_or_default());
+                let synced = |broker| synced(broker).min(tier.map_or(Offset::MAX, |it| it.start));
                 let everywhere = state.in_sync().map(synced).min().unwrap_or(0);
                 if everywhere > gone {
                     self.checks.ledger.note_gone(&partition, everywhere);
@@ -66,7 +73,7 @@ impl World {
         let is_current = self.machine(broker).reverts_to.is_none()
             && image.is_current(broker, process.incarnation)
             && replicas.image().index == image.index;
-        let start = replicas.log(id).filter(|_| is_current)?.start();
+        let start = replicas.log(id).filter(|_| is_current)?.kept_from();
         Some((start, replicas.is_synced()))
     }
 }
@@ -97,8 +104,14 @@ impl Sim {
         let began = self.now();
         for partition in partitions {
             let holders: Vec<_> = self.state_of(partition).iter().flat_map(|it| it.brokers()).collect();
-            let holds_any =
-                |&broker: &BrokerId| self.log_of(broker, partition).is_some_and(|it| it.start < it.end);
+            let tier = || {
+                let id = self.world().id_of(partition)?;
+                self.image().tiers.get(id)
+            };
+            let holds_any = |&broker: &BrokerId| {
+                self.log_of(broker, partition).is_some_and(|it| it.start < it.end)
+                    || tier().is_some_and(|it| !it.is_empty())
+            };
             // A request that a fault has delayed may still change it.
             let short_retention = || {
                 let retention = self.world().checks.ledger.sure_retention(partition);
@@ -113,7 +126,11 @@ impl Sim {
                     self.world().tally.add("deletion: partitions seen to expire on every replica", 1);
                     break;
                 };
-                if self.now() > since + retention + TIME_TO_EXPIRE {
+                let is_tiered =
+                    self.image().topic_named(&partition.topic).is_some_and(|it| it.config.tiering.is_enabled);
+                if self.now()
+                    > since + retention + if is_tiered { TIME_FOR_THE_STORE } else { TIME_TO_EXPIRE }
+                {
                     broken!(
                         Deletion,
                         "broker {broker} keeps records of {partition} long after {retention:?}"

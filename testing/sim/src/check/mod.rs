@@ -34,6 +34,7 @@ pub(crate) use commands::note_command;
 pub(crate) use evictions::Reach;
 pub(crate) use fairness::{Shares, Wait, check_debts};
 pub(crate) use ledger::{Attempt, RecordId};
+pub(crate) use objects::Key;
 pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;

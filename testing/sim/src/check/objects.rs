@@ -1,16 +1,21 @@
 //! An object goes only with its records, and what a replica has trimmed is in the store.
 
-use shoal_base::Offset;
+use std::time::Duration;
+
+use shoal_base::{Offset, PartitionId};
 use uuid::Uuid;
 
-use crate::TopicPartition;
+use crate::promise::broken;
 use crate::world::World;
+use crate::{Sim, TopicPartition, secs};
+
+/// On top of a retention: for the longest pause after the store has failed, a job that it has delayed, and a listing.
+pub const TIME_FOR_THE_STORE: Duration = secs(45);
 
 /// What a key says of its object.
 pub struct Key {
     pub topic: Uuid,
     pub index: i32,
-    pub base: Offset,
     pub end: Offset,
 }
 
@@ -18,18 +23,74 @@ impl Key {
     /// `None` for a marker.
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
-        let (end, base) = name.split_once('.')?.0.split_once('-')?;
-        Some(Self { topic: topic.parse().ok()?, index: index.parse().ok()?, base: base.parse().ok()?, end: end.parse().ok()? })
+        let (end, _) = name.split_once('-')?;
+        Some(Self { topic: topic.parse().ok()?, index: index.parse().ok()?, end: end.parse().ok()? })
     }
 }
 
 impl World {
+    /// How far a replica with this start has deleted, and not only trimmed what the metadata says is uploaded.
+    pub fn deleted_before(&self, id: PartitionId, local_start: Offset) -> Offset {
+        self.checks
+            .order
+            .newest
+            .tiers
+            .get(id)
+            .filter(|tier| local_start <= tier.end)
+            .map_or(local_start, |it| it.start)
+    }
+
+    pub fn check_object_alarms(&self) {
+        let bad = self.checks.order.newest.tiers.bad_objects.get_min();
+        if let Some((id, bad)) = bad.filter(|_| !self.bucket.has_bad_objects && !self.checks.may_have_lost) {
+            broken!(NoSilentLoss, "no object was harmed, but an alarm says that {} in {id}", bad[0]);
+        }
+    }
+
     pub fn check_deleted_object(&mut self, key: &str) {
         let key = Key::parse(key).expect("no marker is deleted");
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();
             self.checks.ledger.check_start(&partition, key.end);
+        }
+    }
+}
+
+impl Sim {
+    /// For a healed cluster that takes no more writes. Its tiered topics are uploaded and trimmed, and no alarm is left.
+    pub(super) async fn audit_tiers(&self, partitions: &[TopicPartition]) {
+        if !self.world().setup.has_object_store {
+            return;
+        }
+        let is_untrimmed = |partition: &TopicPartition| {
+            let (image, world) = (self.image(), self.world());
+            let config = &image.topic_named(&partition.topic)?.config;
+            let is_brief = config.local_retention().max_age.is_some_and(|age| age <= secs(10));
+            let is_dated_right = world.checks.ledger.clocks.ever_wrong() == 0;
+            drop(world);
+            let holders = Vec::from_iter(self.state_of(partition)?.brokers());
+            let keeps = |&it: &_| self.log_of(it, partition).is_some_and(|log| log.start < log.end);
+            let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
+            holders.into_iter().find(keeps).filter(|_| uploads && is_brief && is_dated_right)
+        };
+        let limit = self.now() + secs(10) + TIME_FOR_THE_STORE;
+        loop {
+            let (tiers, may_have_lost) = (self.image().tiers, self.world().checks.may_have_lost);
+            let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
+            if untrimmed.is_none()
+                && tiers.troubles.is_empty()
+                && (tiers.bad_objects.is_empty() || may_have_lost)
+            {
+                return;
+            }
+            if self.now() > limit {
+                broken!(
+                    Progress,
+                    "the store is well, but {untrimmed:?} is not trimmed, or alarms are left: {tiers:?}"
+                );
+            }
+            self.sleep(secs(1) / 4).await;
         }
     }
 }

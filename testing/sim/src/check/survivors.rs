@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use shoal_disk::{Disk, MemoryDisk};
-use shoal_metadata::Topic;
+use shoal_metadata::{Tiers, Topic};
 use shoal_records::Records;
 use shoal_storage::{SetAsideFile, Store};
 
@@ -46,6 +46,7 @@ pub struct Survivors {
     /// The run itself has taken away the last copy of these.
     taken_away: BTreeSet<Placed>,
     outsiders_must_know: bool,
+    tiers: Tiers,
 }
 
 impl Survivors {
@@ -71,6 +72,7 @@ impl Survivors {
             held: BTreeMap::new(),
             taken_away: BTreeSet::new(),
             outsiders_must_know: false,
+            tiers: sim.image().tiers,
         }
     }
 
@@ -128,7 +130,23 @@ impl Survivors {
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
         for (&id, acknowledged) in &self.acknowledged {
             let leader = image.partition(id).and_then(|partition| partition.leader);
-            let served = leader.map(|leader| in_log(sim, leader, id)).unwrap_or_default();
+            let mut served = leader.map(|leader| in_log(sim, leader, id)).unwrap_or_default();
+            if image.topic(id.topic).is_some_and(|it| it.config.tiering.is_enabled) {
+                let partition = TopicPartition {
+                    topic: image.topic(id.topic).expect("it is tiered").name.as_str().into(),
+                    index: id.index as i32,
+                };
+                served.extend(
+                    sim.fetch_remote_batches(&partition)
+                        .await
+                        .iter()
+                        .flat_map(records_in)
+                        .map(|it| (it, true)),
+                );
+            }
+            // No disk is needed for what the metadata knows to be uploaded.
+            let is_kept = image.topic(id.topic).is_some_and(|it| it.uuid == self.topic.uuid);
+            let uploaded = self.tiers.get(id).filter(|_| is_kept).map_or(0, |it| it.end);
             let is_inherited = image.topic(id.topic).is_some_and(|topic| topic.uuid != self.topic.uuid);
             for placed @ (offset, record) in acknowledged {
                 let what = format!("{record}, acknowledged at offset {offset} of {id},");
@@ -137,6 +155,9 @@ impl Survivors {
                         broken!(Offsets, "{what} is served as part of another topic");
                     }
                     continue;
+                }
+                if *offset < uploaded && !sim.world().checks.has_taken_over {
+                    broken!(Durability, "{what} had been uploaded, and is no longer served");
                 }
                 let known_committed = self.held.values().filter_map(|held| held.get(placed).copied()).max();
                 let is_excused = self.taken_away.contains(placed) && image.losses().open() > 0;

@@ -166,6 +166,26 @@ impl Sim {
         }
     }
 
+    /// What the leader serves from before its local start. It is not held against the ledger.
+    pub(crate) async fn fetch_remote_batches(&self, partition: &TopicPartition) -> Vec<Batch> {
+        let mut batches = Vec::<Batch>::new();
+        loop {
+            let from = batches.last().map_or(0, |last| last.header().end_offset());
+            let Some(leader) = self.leader_of(partition) else { return batches };
+            if self.log_of(leader, partition).is_some_and(|log| log.start <= from) {
+                return batches;
+            }
+            match fetch(&mut self.connect(leader), partition, from, 1 << 20, ms(100), "").await {
+                Ok(answer) => {
+                    let mut records = answer.records.unwrap_or_default();
+                    batches.extend(std::iter::from_fn(|| Batch::split_from(&mut records).ok()));
+                }
+                Err(Trouble::Refused(ResponseError::OffsetOutOfRange)) => return batches,
+                Err(_) => self.sleep(ms(100)).await,
+            }
+        }
+    }
+
     /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.
     pub(super) fn take_records(
         &self,

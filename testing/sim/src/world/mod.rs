@@ -228,6 +228,7 @@ impl World {
                 Event::Inspect => {
                     self.check_trusted_replicas();
                     self.check_starts();
+                    self.check_object_alarms();
                     self.check_liveness();
                     self.check_fairness();
                     self.after(INSPECT_EVERY, Event::Inspect);

@@ -14,6 +14,8 @@ use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
 use super::{Event, World};
+use crate::Sim;
+use crate::check::Key;
 use crate::dice::{Dice, ms, secs};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -32,6 +34,10 @@ pub(crate) struct Bucket {
     pub weather: StoreWeather,
     /// These have been given another one, which stays empty.
     pub misled: Vec<BrokerId>,
+    /// What the objects that were harmed had held.
+    harmed: BTreeMap<String, Bytes>,
+    /// Some object has been harmed, so an alarm about one is no false one.
+    pub has_bad_objects: bool,
 }
 
 pub(super) enum Step {
@@ -78,7 +84,9 @@ impl ObjectStore for Visit<'_> {
         self.answer()?;
         let object = self.objects.borrow().get(key).cloned().ok_or(io::ErrorKind::NotFound)?;
         match range {
-            Some(range) if range.start >= object.len() as u64 => Err(io::Error::other("416 Range Not Satisfiable")),
+            Some(range) if range.start >= object.len() as u64 => {
+                Err(io::Error::other("416 Range Not Satisfiable"))
+            }
             Some(range) => Ok(object.slice(range.start as usize..object.len().min(range.end as usize))),
             None => Ok(object),
         }
@@ -119,11 +127,18 @@ impl World {
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
                 let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
                 let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));
-                let visit = Visit { objects, weather, dice, late: RefCell::default(), deleted: RefCell::default() };
+                let visit =
+                    Visit { objects, weather, dice, late: RefCell::default(), deleted: RefCell::default() };
                 let answer = Step::Answer(job.run(&visit));
                 let Visit { late, deleted, .. } = visit;
-                deleted.take().iter().for_each(|key| self.check_deleted_object(key));
-                late.take().into_iter().chain([answer]).for_each(|it| self.take_step_later(broker, start, it));
+                for key in deleted.take() {
+                    self.bucket.harmed.remove(&key);
+                    self.check_deleted_object(&key);
+                }
+                late.take()
+                    .into_iter()
+                    .chain([answer])
+                    .for_each(|it| self.take_step_later(broker, start, it));
                 self.tally.add("tier: jobs", 1);
             }
             Step::Answer(done) if self.machine(broker).starts == start => {
@@ -132,5 +147,40 @@ impl World {
             Step::Answer(_) => {}
             Step::LatePut(key, bytes) => _ = self.bucket.objects.insert(key, bytes),
         }
+    }
+}
+
+impl Sim {
+    pub fn set_store_weather(&self, weather: StoreWeather) {
+        tracing::info!("* the object store has {weather:?}");
+        self.world().bucket.weather = weather;
+    }
+
+    /// These brokers, and no others, have a wrong store from now on.
+    pub fn mislead(&self, brokers: &[BrokerId]) {
+        self.world().bucket.misled = brokers.to_vec();
+    }
+
+    /// The keys of those that hold records.
+    pub fn objects(&self) -> Vec<String> {
+        self.world().bucket.objects.keys().filter(|key| Key::parse(key).is_some()).cloned().collect()
+    }
+
+    /// `None` takes it away. No object is harmed twice.
+    pub fn harm_object(&self, key: &str, harm: impl FnOnce(&Bytes) -> Option<Bytes>) {
+        let bucket = &mut self.world().bucket;
+        if !bucket.harmed.contains_key(key) {
+            tracing::info!("* the object {key} is harmed");
+            let sound = bucket.objects.remove(key).expect("it exists");
+            bucket.objects.extend(harm(&sound).map(|it| (key.to_owned(), it)));
+            bucket.harmed.insert(key.to_owned(), sound);
+            bucket.has_bad_objects = true;
+        }
+    }
+
+    pub fn heal_store(&self) {
+        let bucket = &mut self.world().bucket;
+        bucket.objects.append(&mut bucket.harmed);
+        (bucket.weather, bucket.misled) = Default::default();
     }
 }
