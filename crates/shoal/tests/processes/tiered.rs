@@ -63,7 +63,7 @@ fn writes_go_on_while_the_store_is_away_and_nothing_is_trimmed() {
         assert_eq!((it.offset_at(EARLIEST).0, it.offset_at(EARLIEST_LOCAL).0), (0, offsets.start));
         let newest = format!("-C -t {TOPIC} -q -e -o {}", offsets.start);
         assert_eq!(
-            it.cluster.folder.start("tail", &mut kcat(&it.cluster, &newest)).succeeds().lines().count(),
+            it.cluster.folder.start(&format!("{weather:?}"), &mut kcat(&it.cluster, &newest)).succeeds().lines().count(),
             1_000
         );
         it.await_alarm("shoal_cluster_object_store_failing");
@@ -89,7 +89,7 @@ fn a_corrupt_or_missing_object_is_not_served_and_raises_an_alarm_until_it_is_put
         if word == "missing" { fs::remove_file(&path) } else { fs::write(&path, flipped) }.unwrap();
         it.restart();
         let mut consumer =
-            it.cluster.folder.start("consumer", &mut kcat(&it.cluster, "-C -t trips -q -u -e -f %o\\n"));
+            it.cluster.folder.start(word, &mut kcat(&it.cluster, "-C -t trips -q -u -e -f %o\\n"));
         it.await_status(&format!("are {word} in trips"));
         it.await_alarm("shoal_cluster_bad_objects");
         let served = || Vec::from_iter(consumer.output().lines().filter_map(|line| line.parse::<i64>().ok()));
