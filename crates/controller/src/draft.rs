@@ -142,6 +142,11 @@ impl<'a> Draft<'a> {
 
     /// The one way to change a partition, so every change raises its version and every new leader its epoch.
     pub fn change(&mut self, id: PartitionId, before: &Partition, mut after: Partition) -> Lead {
+        debug_assert_eq!(
+            self.image.partition(id).map(|it| it.version),
+            Some(before.version),
+            "a change begins from the present state"
+        );
         after.version = before.version.wrapping_add(1);
         // A replica that was removed and is added again must not be vouched for on its old progress.
         let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
@@ -170,6 +175,7 @@ impl<'a> Draft<'a> {
         {
             replica.missing_disk = None;
         }
+        assert_is_sound(before, &after);
         self.push(Record::PartitionChanged(id, after));
         lead
     }
@@ -212,4 +218,15 @@ impl<'a> Draft<'a> {
     pub fn into_records(self) -> Vec<Record> {
         self.records
     }
+}
+
+/// What every broker relies on. A request that would break it is refused before it gets here.
+fn assert_is_sound(before: &Partition, after: &Partition) {
+    assert!(after.epoch >= before.epoch, "epochs only rise");
+    assert!(after.in_sync().next().is_some(), "an ISR is never empty");
+    let is_trusted =
+        |broker| after.replica(broker).is_some_and(|it| it.replica_state == ReplicaState::Trusted);
+    assert!(after.leader.is_none_or(is_trusted), "only a trusted replica leads");
+    let is_first = |(at, broker)| after.brokers().position(|it| it == broker) == Some(at);
+    debug_assert!(after.brokers().enumerate().all(is_first), "a broker has one replica of a partition");
 }

@@ -131,7 +131,9 @@ impl Context {
 
     /// Waits for all that has been written so far.
     pub fn after_sync(&mut self, then: AfterSync) {
-        self.unsynced.push_back((self.store.written(), then));
+        let written = self.store.written();
+        assert!(self.unsynced.back().is_none_or(|&(last, _)| last <= written), "LSNs only rise");
+        self.unsynced.push_back((written, then));
     }
 
     /// For a refusal that a deposed leader would give wrongly.

@@ -392,6 +392,11 @@ impl Consensus {
     fn drive(&mut self, now: Moment, call: impl FnOnce(&mut Raft<Log>)) {
         let (term, vote) = (self.raft.term, self.raft.vote);
         call(&mut self.raft);
+        assert!(self.raft.term >= term, "terms only rise");
+        assert!(
+            self.raft.term > term || [raft::INVALID_ID, self.raft.vote].contains(&vote),
+            "a voter has one vote in a term"
+        );
 
         let appended_after = self.keep_new_entries();
         if self.is_voter() && (appended_after.is_some() || (term, vote) != (self.raft.term, self.raft.vote)) {
@@ -405,7 +410,12 @@ impl Consensus {
         } else if self.leadership.take().is_some() {
             tracing::info!(term, "no longer the controller");
         }
-        self.committed = self.raft.raft_log.committed;
+        let committed = self.raft.raft_log.committed;
+        assert!(
+            (self.committed..=self.log().end().index).contains(&committed),
+            "a commit rises within the log"
+        );
+        self.committed = committed;
         for message in mem::take(&mut self.raft.msgs) {
             self.post(now, message);
         }
@@ -415,6 +425,7 @@ impl Consensus {
     fn keep_new_entries(&mut self) -> Option<u64> {
         let entries = self.raft.raft_log.unstable_entries();
         let after = entries.first()?.index - 1;
+        assert!(after >= self.committed, "no committed entry is replaced");
         let run = Run::from_raft(self.log().position(after).expect("raft-rs leaves no gaps"), entries);
         let end = run.end();
         self.raft.mut_store().splice(run);

@@ -36,6 +36,7 @@ impl Followers {
     ) {
         self.safe_isr = partition.lowest_min_isr();
         self.min_isr = config.min_in_sync_of(partition);
+        assert!(self.safe_isr <= self.min_isr, "no topic can ask for an ISR that is not safe");
 
         let log = cx.log(id);
         let mut before = std::mem::take(&mut self.all);

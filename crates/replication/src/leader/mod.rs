@@ -182,6 +182,7 @@ impl Leader {
     fn push(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) {
         let log = cx.log(self.id);
         let (base_offset, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        assert!(base_offset >= self.epoch_start, "a leader's log is not cut during its epoch");
         self.usage.count_write(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
@@ -245,11 +246,21 @@ impl Leader {
             self.writes.note_commit(held);
         }
         let known = self.followers.held_by_all(&self.own, |copy| copy.high_watermark.synced);
+        assert!(known <= cx.log(self.id).committed(), "only what is committed is acknowledged");
+        assert!(
+            !self.writes.are_waiting() || self.followers.isr_size() >= self.followers.min_isr,
+            "no write waits while the ISR is too small"
+        );
         self.writes.acknowledge_until(cx, known);
     }
 
     /// Raises the high watermark, and has every copy sync it.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
+        let log = cx.log(self.id);
+        assert!(
+            log.committed() < high_watermark && high_watermark <= log.end(),
+            "a commit rises within the log"
+        );
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);

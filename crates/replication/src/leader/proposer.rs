@@ -26,6 +26,7 @@ impl Proposer {
     }
 
     pub fn propose(&mut self, partition: PartitionId, members: SmallVec<[(BrokerId, Incarnation); 3]>) {
+        assert!(self.proposal.is_none(), "a proposal that may still take effect is not replaced");
         self.proposal = Some(Box::new(InSyncProposal { partition, version: self.version, members }));
         self.asked = Asked::default();
     }

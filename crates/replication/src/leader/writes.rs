@@ -56,6 +56,7 @@ impl Writes {
 
     /// For a batch that has just been appended.
     pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
+        assert!(self.waiting.back().map_or(self.acknowledged, |last| last.end) < end, "writes wait in order");
         self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.rounds });
     }
 

@@ -19,6 +19,7 @@ impl Replicas {
                 self.cx.store.note_short_of(frames);
             }
         }
+        debug_assert!(image.index >= self.cx.image.index, "a run's metadata does not go back");
         self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.store.set_version(image.version);
@@ -62,6 +63,7 @@ impl Replicas {
         if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
             self.review_at = Some(now.at);
         }
+        debug_assert!(self.roles.keys().all(|&id| self.cx.store.log(id).is_some()), "every role has its log");
         self.retry_early_follows();
         self.accept_read_index();
         self.deletion_reporter.note_image(&self.cx);

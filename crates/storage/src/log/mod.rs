@@ -282,6 +282,12 @@ impl Log {
     /// Returns the segments that the change made useless.
     pub(crate) fn apply(&mut self, change: &Change) -> Vec<Segment> {
         assert!(self.admits(change), "a change does not fit the log {}..{}", self.start(), self.end());
+        let useless = self.carry_out(change);
+        assert!([self.start(), self.committed(), self.end()].is_sorted(), "a log's offsets stay in order");
+        useless
+    }
+
+    fn carry_out(&mut self, change: &Change) -> Vec<Segment> {
         match change {
             Change::Append { batch, arrived, committed } => {
                 self.commit(*committed);

@@ -74,6 +74,10 @@ impl Tail {
     }
 
     pub fn push(&mut self, batch: &Batch) {
+        assert!(
+            self.batches.back().is_none_or(|last| last.end < batch.header().end_offset()),
+            "a tail is in order"
+        );
         let position = self.end_position;
         if batch.len() < PACKED_BELOW.get() {
             self.pack(batch);

@@ -331,6 +331,7 @@ impl Wal {
 
     /// The checkpoint holds every change up to `covered`, even those that found no room here.
     pub fn finish_checkpoint(&mut self, covered: Lsn) {
+        assert!(covered <= self.written, "a checkpoint holds only changes that were made");
         self.other_is_free = true;
         if let Some(size) = self.shrinking.take() {
             let other = 1 - self.next.file;
@@ -391,7 +392,7 @@ impl Wal {
     }
 
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
-        self.in_flight = false;
+        assert!(mem::take(&mut self.in_flight), "only a write that was handed out comes back");
         if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
             self.prepared[write.frame.mark.file] = write.prepared;
         }
@@ -407,6 +408,7 @@ impl Wal {
             self.retry_at = Some(now + RETRY);
             return Err(trouble);
         }
+        assert!(self.last_synced < write.frame.mark.number, "frames are synced in order, and once");
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
         let Frame { mark, size, is_shared, mut payload, weight, last, .. } = write.frame;
         if payload.has_records {
