@@ -77,13 +77,18 @@ fn fetch_clients() -> Result<()> {
     go.current_dir(tests.join("clients/go")).args(["build", "-buildvcs=false", "-o"]);
     go.arg(target.join("go-clients/")).arg("./...");
     thread::scope(|scope| {
-        let built = scope.spawn(|| run(&mut go));
+        let built = scope.spawn(|| run(&mut go).and_then(|()| fetch_s3_server()));
         for (list, folder, fetch) in wanted {
             fetch_unless_there(&tests.join(list), &target.join(folder), fetch)?;
         }
         fetch_python_client()?;
         built.join().expect("running a command does not panic")
     })
+}
+
+fn fetch_s3_server() -> Result<()> {
+    let list = root().join("crates/bucket/tests/s3/server.txt");
+    fetch_unless_there(&list, &root().join("target/s3-server"), go_install)
 }
 
 pub fn fetch_python_client() -> Result<()> {
@@ -119,6 +124,13 @@ fn maven(list: &Path, folder: &Path) -> Command {
     maven.args(["--quiet", "--batch-mode", "--file"]).arg(list).arg("dependency:copy-dependencies");
     maven.arg(format!("-DoutputDirectory={}", folder.display()));
     maven
+}
+
+/// The list names one program and its version.
+fn go_install(list: &Path, folder: &Path) -> Command {
+    let mut go = Command::new("go");
+    go.arg("install").arg(fs::read_to_string(list).unwrap_or_default().trim()).env("GOBIN", folder);
+    go
 }
 
 fn pip(list: &Path, folder: &Path) -> Command {

@@ -178,6 +178,10 @@ impl Follower {
                 return self.show(cx);
             }
             FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
+            FromLeader::RestartWith { start, history, past, transactions } => {
+                return self
+                    .handle(cx, FromLeader::Restart { start, history, past: past.with(transactions) });
+            }
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, history, past } => {
                 // Skipping an uncommitted tail stands for copying and deleting it, which would have left the stamp.

@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign};
+use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
+use shoal_storage::{
+    Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign, SharedTransactions,
+};
 
 use crate::barrier::changes::Change;
 use crate::fingerprints::Fingerprints;
@@ -60,6 +62,8 @@ pub enum Message {
     },
     /// With the number that the leader has given to the transfer.
     Transfer(Session, u64, Transfer),
+    /// Since version 10.
+    Transaction(Box<TransactionMessage>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -210,6 +214,13 @@ pub enum FromLeader {
         has_your_basis: bool,
         is_served: bool,
     },
+    /// Since version 10: a `Restart` for a log that has held transactions.
+    RestartWith {
+        start: Offset,
+        history: History,
+        past: PastProducers,
+        transactions: SharedTransactions,
+    },
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.
@@ -227,6 +238,9 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
+            Self::RestartWith { past, history, transactions, .. } => {
+                (past.bytes() + history.bytes() + transactions.get().bytes()) as usize
+            }
             Self::Committed(offset) => size_of_val(offset),
             _ => 0,
         }
@@ -237,6 +251,8 @@ impl FromLeader {
 pub enum Inquiry {
     Ask(Vec<(PartitionId, Question)>),
     Answer(Vec<(PartitionId, Answer)>),
+    /// Since version 10, between brokers that have no link.
+    OfTransactions(Vec<TransactionMessage>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

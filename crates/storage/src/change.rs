@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers, Provenance, Transferred};
+use crate::log::{History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -42,6 +42,14 @@ pub(crate) enum Change {
     Expect(History),
     Provenance(Box<Provenance>),
     Adopt(Box<Transferred>),
+    /// Since version 10, for a log that has held transactions.
+    RestartWith {
+        start: Offset,
+        past: Box<PastProducers>,
+        transactions: SharedTransactions,
+    },
+    /// Likewise.
+    AdoptWith(Box<Transferred>, SharedTransactions),
 }
 
 impl Change {
@@ -61,6 +69,8 @@ impl Change {
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Expect(history) => history.bytes(),
+            Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),
+            Self::RestartWith { past, transactions, .. } => past.bytes() + transactions.get().bytes(),
             _ => 0,
         };
         size_of::<Entry>() as u64 + carried

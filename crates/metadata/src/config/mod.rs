@@ -25,7 +25,8 @@ const LONGEST_VALUE: usize = 1024;
 
 /// The keys that came after the first cluster version, each with its own. A broker that is older would not act on one.
 /// A new value of an old key needs a new key too, since that broker could not even read it.
-const LATER_KEYS: &[(&str, Version)] = &[];
+const LATER_KEYS: &[(&str, Version)] =
+    &[("transaction.max.timeout.ms", Version::SECOND), ("transactional.id.expiration.ms", Version::SECOND)];
 
 /// The cluster version from which a key of a topic or of the cluster may be given.
 fn since(name: &str) -> Version {

@@ -10,6 +10,7 @@ pub mod feeding;
 mod followers;
 mod generations;
 mod in_sync;
+mod markers;
 mod matching;
 mod prefix;
 mod progress;

@@ -99,6 +99,13 @@ impl Writes {
         cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
+    pub fn give_up_doubted_of(&mut self, cx: &mut Context, producer: i64) {
+        let is_its =
+            |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
+        let its = self.doubted.extract_if(.., is_its);
+        cx.notices.extend(its.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+    }
+
     /// Refuses the batches that have waited longer for their originals.
     pub fn give_up_doubted(&mut self, cx: &mut Context, timeouts: Duration) {
         let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > timeouts);

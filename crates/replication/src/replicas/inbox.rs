@@ -87,6 +87,9 @@ impl Replicas {
             Inquiry::Ask(questions) => questions
                 .into_iter()
                 .for_each(|(id, it)| self.inquiries.answer(cx, &self.roles, from, id, it)),
+            Inquiry::OfTransactions(messages) => {
+                self.transaction_messages.extend(messages.into_iter().map(|it| (from.id, it)))
+            }
             Inquiry::Answer(answers) => {
                 answers.into_iter().for_each(|(id, it)| self.strays.remove_on(cx, id, it))
             }
@@ -200,6 +203,7 @@ impl Replicas {
                 Message::Transfer(session, number, said) => {
                     self.catch_up.handle_transfer(cx, &mut self.roles, from, session, number, said)
                 }
+                Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

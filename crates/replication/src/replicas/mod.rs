@@ -13,8 +13,11 @@ pub mod read;
 mod reports;
 mod review;
 pub mod serve;
+mod transactions;
 
-use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, earliest, mark};
+use std::collections::VecDeque;
+
+use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, TransactionMessage, earliest, mark};
 use shoal_storage::{Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::CatchUp;
@@ -47,6 +50,8 @@ pub struct Replicas {
     verifications: Verifications,
     strays: Strays,
     inquiries: Inquiries,
+    /// Those that have come, with their senders.
+    transaction_messages: VecDeque<(BrokerId, TransactionMessage)>,
     contact: Contact,
     comparison: Comparison,
     deletion_reporter: DeletionReporter,
@@ -78,6 +83,7 @@ impl Replicas {
             verifications: Verifications::default(),
             strays: Strays::default(),
             inquiries: Inquiries::default(),
+            transaction_messages: VecDeque::new(),
             contact: Contact::default(),
             comparison: Comparison::default(),
             deletion_reporter: DeletionReporter::default(),
@@ -184,7 +190,8 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        let unread_notices =
+            (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,

@@ -170,6 +170,9 @@ impl Store {
                 .filter(|it| it.1 != Provenance::default())
                 .collect(),
             unerased_since_ms: self.erasures.since_ms_to_save(),
+            transactions: (self.logs.iter().map(|(&id, log)| (id, log.shared_transactions())))
+                .filter(|it| !it.1.is_none())
+                .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {
