@@ -35,8 +35,9 @@ mod tasks;
 mod trace;
 mod world;
 
+pub use chaos::has_transactions;
 pub use clients::{
-    Bookmark, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
+    Bookmark, CommittedReader, Flow, Position, TransactionalProducer, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
     Subscriber, TopicPartition, Trouble, Way,
 };
 pub use dice::{Dice, ms, secs};

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use mimalloc::MiMalloc;
-use shoal_sim::{run_calm_seed, run_seed_with, run_seeds, traced};
+use shoal_sim::{has_transactions, run_calm_seed, run_seed_with, run_seeds, traced};
 use tracing::Level;
 
 #[global_allocator]
@@ -37,6 +37,9 @@ struct Args {
     /// Instead of faults, have ordinary weather, and fail on any reaction to it.
     #[arg(long)]
     calm: bool,
+    /// Only those of the seeds that have transactions.
+    #[arg(long)]
+    transactions: bool,
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
@@ -57,7 +60,8 @@ fn main() -> ExitCode {
     let run_seed = if args.calm { run_calm_seed } else { run_seed_with };
     let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
-    let seeds = args.seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
+    let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));
+    let seeds = seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
     let seeds = seeds.inspect(|_| count += 1);
     let run = |seed| run_seed(seed).inspect_err(|_| has_failed.store(true, Relaxed));
     let (tally, failures) = match args.trace {

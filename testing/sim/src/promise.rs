@@ -12,6 +12,14 @@ pub(crate) enum Promise {
     Deletion,
     /// A group's committed offset never goes back, and an acknowledged one is never lost.
     Commits,
+    /// `read_committed` gives nothing of a transaction that is open or aborted.
+    AbortedRead,
+    /// All of a committed transaction is served, by every replica.
+    Atomicity,
+    /// A group's offset agrees with the output of its transactions, so each input counts once.
+    ExactlyOnce,
+    /// No transaction holds up readers for good.
+    StuckReaders,
     /// A request that its client has given up undoes no later change.
     LateRequests,
     /// A partition has one owner in a group, and a member that keeps its time-outs keeps its place.

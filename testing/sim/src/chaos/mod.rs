@@ -2,11 +2,13 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
+//! that their load can fill, and a few are about nothing else. Some have transactions beside their load.
+//! A few more only give up records of a compacted partition.
 
 mod absence;
 mod addresses;
 mod bad_start;
+mod billing;
 pub mod calm;
 mod copied_folders;
 mod crowding;
@@ -32,6 +34,7 @@ use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
 use tracing::info;
 
+use self::billing::Billing;
 use self::load::Load;
 use self::nemesis::Nemesis;
 use crate::check::TIME_TO_REPAIR;
@@ -42,12 +45,18 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
     match Dice::new(!seed).chance(0.09) {
+        _ if has_transactions(seed) => Sim::run(setup, async |sim| storm(sim, true).await),
         true => Sim::run(crowding::adapt(setup), crowding::story),
         false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
         }
-        false => Sim::run(setup, storm),
+        false => Sim::run(setup, async |sim| storm(sim, false).await),
     }
+}
+
+/// Their coordinators' partitions make these seeds several times slower than the others.
+pub fn has_transactions(seed: u64) -> bool {
+    seed % 12 == 4
 }
 
 fn draw_setup(seed: u64) -> Setup {
@@ -101,7 +110,7 @@ async fn grow_old(sim: &Sim) {
     sim.skip(age);
 }
 
-async fn storm(sim: Sim) {
+async fn storm(sim: Sim, has_transactions: bool) {
     info!("{:?}", sim.world().setup);
     let mut load = Load::draw(&sim);
     let mut nemesis = Nemesis::draw(&sim, load.min_copies());
@@ -129,6 +138,10 @@ async fn storm(sim: Sim) {
             sim.go_unattended().await;
         }
     }
+    let mut billing = None;
+    if has_transactions {
+        billing = Some(sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", Billing::begin(&sim)).await);
+    }
     let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
     address_trouble.into_iter().for_each(|task| sim.cancel(task));
@@ -143,6 +156,10 @@ async fn storm(sim: Sim) {
     sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
         .await;
     load.disperse().await;
+    if let Some(billing) = billing {
+        billing.finish().await;
+        return sim.audit().await;
+    }
     sim.audit().await;
     if sim.roll(|dice| dice.chance(0.25)) {
         return disaster::strike(&sim).await;

@@ -25,6 +25,7 @@ mod replicas;
 mod room;
 mod survivors;
 mod synced;
+mod transactions;
 
 use std::collections::BTreeSet;
 
@@ -37,6 +38,7 @@ pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
+pub(crate) use transactions::{Progress, TransactionId};
 
 use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;
@@ -46,12 +48,14 @@ use self::liveness::Liveness;
 use self::order::Order;
 use self::ownership::Ownership;
 use self::registers::Registers;
+use self::transactions::Transactions;
 use crate::TopicPartition;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
     pub bookmarks: Bookmarks,
     pub ownership: Ownership,
+    pub transactions: Transactions,
     pub evictions: Evictions,
     pub order: Order,
     pub registers: Registers,
@@ -81,6 +85,7 @@ impl Checks {
             ledger: Ledger::default(),
             bookmarks: Bookmarks::default(),
             ownership: Ownership::default(),
+            transactions: Transactions::default(),
             evictions: Evictions::default(),
             order,
             registers: Registers::default(),

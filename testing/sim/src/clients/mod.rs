@@ -14,6 +14,7 @@ mod routing;
 #[path = "../../../../crates/api/tests/api/samples.rs"]
 mod samples;
 mod subscriber;
+mod transactions;
 
 use std::fmt;
 use std::rc::Rc;
@@ -32,6 +33,7 @@ pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
+pub use transactions::{CommittedReader, Flow, Position, TransactionalProducer};
 
 /// A partition as clients name it. The ledger follows only the first topic of a name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

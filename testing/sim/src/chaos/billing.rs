@@ -1,0 +1,274 @@
+//! Applications that turn numbered inputs into records, exactly once, while a storm rages.
+//!
+//! Each transaction writes to a few partitions, and commits its group's offset. Applications crash at any step, or are taken for
+//! dead and go on as zombies. One topic keeps everything, one is compacted, and one soon deletes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::settings::keeping_all;
+use crate::check::TIME_TO_REPAIR;
+use crate::promise::broken;
+use crate::{Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs};
+
+const LONGEST_TRANSACTION: Duration = secs(20);
+const KEYS: u64 = 6;
+
+pub struct Billing {
+    sim: Sim,
+    applications: Vec<Rc<Application>>,
+    outputs: Rc<[TopicPartition]>,
+    others: Vec<Task>,
+}
+
+struct Application {
+    name: String,
+    outputs: Rc<[TopicPartition]>,
+    /// Only its offsets are used.
+    input: Option<TopicPartition>,
+    flows: &'static [Flow],
+    pace: Duration,
+    /// How often it crashes at a step, and how often it is taken for dead.
+    frailty: f64,
+    lateness: f64,
+    is_stopping: Cell<bool>,
+    runs: Cell<usize>,
+    /// Every run that got its first epoch before this is fenced.
+    fenced_before: Cell<Duration>,
+}
+
+impl Billing {
+    pub async fn begin(sim: &Sim) -> Self {
+        let dice = &mut sim.dice();
+        let mut outputs = Vec::new();
+        for (name, chance) in [("kept", 1.0), ("table", 0.6), ("brief", 0.4)] {
+            if dice.chance(chance) {
+                outputs.extend(create_output(sim, dice, name).await);
+            }
+        }
+        let (outputs, has_offsets) = (Rc::<[_]>::from(outputs), dice.chance(0.6));
+        let applications = Vec::from_iter((0..dice.between(1, 3)).map(|number| {
+            Rc::new(Application {
+                name: format!("billing{number}"),
+                outputs: outputs.clone(),
+                input: has_offsets.then(|| outputs[0].clone()),
+                flows: dice.pick(&[&[Flow::Explicit][..], &[Flow::Implicit], &[Flow::Explicit, Flow::Implicit]]),
+                pace: dice.span(ms(20), ms(400)),
+                frailty: dice.pick(&[0.0, 0.005, 0.03]),
+                lateness: dice.pick(&[0.0, 0.02, 0.2]),
+                is_stopping: Cell::new(false),
+                runs: Cell::new(0),
+                fenced_before: Cell::default(),
+            })
+        }));
+        applications.iter().for_each(|it| it.start(sim));
+        let read = |partition: &TopicPartition| {
+            let partition = partition.clone();
+            sim.spawn(async move |sim| read(&sim, &partition).await)
+        };
+        let mut others = Vec::from_iter(outputs.iter().map(read));
+        let moved = outputs.clone();
+        others.extend(dice.chance(0.5).then(|| sim.spawn(async move |sim| reassign(&sim, &moved).await)));
+        sim.sleep(dice.up_to(secs(2))).await;
+        Self { sim: sim.clone(), applications, outputs, others }
+    }
+
+    /// For a healed cluster. The applications end at their next step, as if they had crashed.
+    pub async fn finish(self) {
+        let Self { sim, applications, outputs, others } = self;
+        applications.iter().for_each(|it| it.is_stopping.set(true));
+        others.into_iter().for_each(|task| sim.cancel(task));
+        let have_ended = || applications.iter().all(|it| it.runs.get() == 0);
+        sim.expect(TIME_TO_REPAIR, "every request of a transaction is answered", have_ended).await;
+        sim.settle().await;
+        let mut ends = Vec::new();
+        for partition in outputs.iter() {
+            let Some(end) = sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, read_to_the_end(&sim, partition)).await else {
+                broken!(StuckReaders, "{partition} is not read to its end, long after all transactions have timed out")
+            };
+            ends.push(end);
+        }
+        for Application { name, input, .. } in applications.iter().map(Rc::as_ref) {
+            let mut producer = sim.transactional_producer(name, Flow::Implicit);
+            if let Some(input) = input
+                && sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, producer.position(input)).await.is_none()
+            {
+                broken!(StuckReaders, "the offset of {name} is not stable, long after all transactions have timed out");
+            }
+            sim.within(TIME_TO_REPAIR, "a new producer gets an epoch", producer.init()).await.expect("nothing fences it");
+        }
+        sim.settle().await;
+        outputs.iter().zip(ends).for_each(|(partition, end)| sim.world().audit_transactions(partition, end));
+    }
+}
+
+/// The ledger does not follow it, since it has records that were never written, as far as readers know.
+async fn create_output(sim: &Sim, dice: &mut Dice, name: &str) -> Vec<TopicPartition> {
+    let mut config: Vec<(_, String)> = keeping_all(&[("min.compaction.lag.ms", "0")]);
+    config.push(("segment.bytes", dice.scale(1024, 16_384).to_string()));
+    let mut set = |name, value: String| {
+        config.retain(|(other, _)| *other != name);
+        config.push((name, value));
+    };
+    match name {
+        "table" => {
+            set("cleanup.policy", "compact".into());
+            set("segment.ms", dice.scale(100, 2000).to_string());
+            set("delete.retention.ms", dice.scale(50, 4000).to_string());
+        }
+        "brief" => set("retention.bytes", dice.scale(200, 4000).to_string()),
+        _ => {}
+    }
+    let copies = sim.brokers().len().min(3) as i16;
+    let topic = NewTopic { name: name.into(), partitions: dice.between(1, 2) as i32, copies, config };
+    let partitions = sim.create_topic(&topic).await;
+    let checks = &mut sim.world().checks;
+    checks.ledger.close(name);
+    partitions.iter().for_each(|partition| checks.transactions.add_output(partition, name == "table"));
+    partitions
+}
+
+async fn read(sim: &Sim, partition: &TopicPartition) {
+    let (dice, mut reader) = (&mut sim.dice(), sim.committed_reader(partition));
+    reader.max_bytes = dice.scale(200, 1 << 20) as i32;
+    loop {
+        match dice.between(0, 29) {
+            0 => reader.position = dice.between(0, reader.position as u64) as i64,
+            1 => _ = reader.last_stable().await,
+            2 | 3 => reader.prefer(sim.any_broker()),
+            _ => reader.poll().await,
+        }
+    }
+}
+
+async fn read_to_the_end(sim: &Sim, partition: &TopicPartition) -> i64 {
+    let mut reader = sim.committed_reader(partition);
+    loop {
+        let end = reader.high_watermark().await;
+        if reader.position >= end {
+            return end;
+        }
+        reader.poll().await;
+    }
+}
+
+/// New replicas must learn of the transactions from what retention and compaction have left.
+async fn reassign(sim: &Sim, outputs: &[TopicPartition]) {
+    let dice = &mut sim.dice();
+    loop {
+        sim.sleep(dice.span(ms(500), secs(8))).await;
+        let copies = dice.pick(&[2, 3, 3]);
+        _ = sim.reassign(&dice.pick(outputs), Some(&dice.several(copies, sim.brokers()))).await;
+    }
+}
+
+impl Application {
+    fn start(self: &Rc<Self>, sim: &Sim) {
+        let application = Rc::clone(self);
+        self.runs.update(|runs| runs + 1);
+        sim.spawn(async move |sim| {
+            let mut dice = sim.dice();
+            let flow = dice.pick(application.flows);
+            let mut producer = sim.transactional_producer(&application.name, flow);
+            producer.transaction_timeout = dice.span(ms(300), LONGEST_TRANSACTION);
+            producer.record_bytes = dice.scale(8, 1000) as usize;
+            producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
+            let mut run = Run { sim, dice, application, flow, producer, since: Duration::ZERO, is_replaced: false };
+            let Err(end) = run.work().await;
+            if !run.is_replaced && end != End::ForGood {
+                run.sim.sleep(run.dice.span(ms(10), secs(8))).await;
+                run.application.start(&run.sim);
+            }
+            run.application.runs.update(|runs| runs - 1);
+        });
+    }
+}
+
+/// One process of an application.
+struct Run {
+    sim: Sim,
+    dice: Dice,
+    application: Rc<Application>,
+    flow: Flow,
+    producer: TransactionalProducer,
+    /// When it got its first epoch.
+    since: Duration,
+    is_replaced: bool,
+}
+
+#[derive(PartialEq)]
+enum End {
+    Crashed,
+    Fenced,
+    ForGood,
+}
+
+impl Run {
+    async fn work(&mut self) -> Result<std::convert::Infallible, End> {
+        self.step().await?;
+        let asked = self.sim.now();
+        self.producer.init().await.expect("nothing fences a new producer");
+        self.since = self.sim.now();
+        self.application.fenced_before.update(|before| before.max(asked));
+        let mut position = match &self.application.input {
+            Some(input) => self.producer.position(input).await.map_err(|()| End::ForGood)?,
+            None => None,
+        };
+        loop {
+            self.step().await?;
+            position = self.transact(position).await?;
+            if self.dice.chance(0.7) {
+                self.sim.sleep(self.dice.up_to(self.application.pace)).await;
+            }
+        }
+    }
+
+    /// Returns where the next transaction begins.
+    async fn transact(&mut self, position: Position) -> Result<Position, End> {
+        let (id, mut next, mut is_whole) = (self.producer.begin(), position, true);
+        for _ in 0..self.dice.between(1, 3) {
+            let partition = self.dice.pick(&self.application.outputs);
+            let tombstones = if &*partition.topic == "table" { 0.2 } else { 0.0 };
+            let count = self.dice.pick(&[1, 1, 2, 4]);
+            let keys = Vec::from_iter((0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))));
+            is_whole = is_whole && self.producer.write(&partition, &keys).await.is_ok();
+            self.step().await?;
+        }
+        if let Some(input) = self.application.input.as_ref().filter(|_| is_whole) {
+            let sent = self.producer.send_offset(input, position, self.dice.between(1, 5) as i64).await;
+            (next, is_whole) = (sent.unwrap_or(position), sent.is_ok());
+            self.step().await?;
+        }
+        if is_whole && self.dice.chance(0.75) {
+            if self.since < self.application.fenced_before.get() {
+                self.sim.world().tally.add("transactions: commits that a zombie has tried", 1);
+                self.sim.world().checks.transactions.aborted(id, || "its producer was fenced before it sent a commit".into());
+            }
+            return self.producer.commit().await.map(|()| next).map_err(|_| End::Fenced);
+        }
+        // In the older flow, only a new epoch stops a write that has failed from landing in the next transaction.
+        let is_aborted = (is_whole || self.dice.chance(0.7)) && self.producer.abort().await.is_ok();
+        if !is_aborted || !is_whole && self.flow == Flow::Explicit {
+            self.producer.init().await.map_err(|_| End::Fenced)?;
+        }
+        Ok(position)
+    }
+
+    async fn step(&mut self) -> Result<(), End> {
+        if self.application.is_stopping.get() {
+            return Err(End::ForGood);
+        }
+        if self.dice.chance(self.application.frailty) {
+            self.sim.world().tally.add("transactions: applications that crash", 1);
+            return Err(End::Crashed);
+        }
+        if self.dice.chance(self.application.frailty) {
+            if self.dice.chance(0.7) && !std::mem::replace(&mut self.is_replaced, true) {
+                self.application.start(&self.sim);
+            }
+            self.sim.sleep(self.dice.span(ms(1), secs(5))).await;
+        }
+        Ok(())
+    }
+}

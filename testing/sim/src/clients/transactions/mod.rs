@@ -1,0 +1,8 @@
+//! Clients of transactions: a producer of either flow, and readers of what is committed.
+
+mod coordinator;
+mod producer;
+mod reader;
+
+pub use producer::{Flow, Position, TransactionalProducer};
+pub use reader::CommittedReader;
