@@ -7,9 +7,10 @@
 mod keys;
 mod plan;
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use shoal_base::{Batch, ClusterTime, Offset, encode, mark};
+use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, encode, mark};
 use shoal_disk::Disk;
 use shoal_records::{Records, retain};
 
@@ -70,6 +71,8 @@ pub(crate) struct Pass {
     noted_records: u64,
     /// Where the last batch ends that has to be checked.
     check_until: Offset,
+    /// The producers that have records since their last markers, among the batches that have been checked.
+    awaiting_markers: BTreeSet<i64>,
     /// Where the noting of keys stopped, once it has. The log is then clean up to here.
     pub noted_until: Option<Offset>,
     pub kept_new_tombstone: bool,
@@ -98,6 +101,7 @@ impl Pass {
             spent: 0,
             noted_records: 0,
             check_until: plan.cleaned,
+            awaiting_markers: BTreeSet::new(),
             noted_until: None,
             plan,
             limits,
@@ -247,7 +251,9 @@ impl Pass {
 
     /// Notes or checks the batch's records, if it is for this stage to do so.
     fn judge(&mut self, disk: &dyn Disk, batch: &Batch) -> Result<ControlFlow<(), u64>, Trouble> {
-        let (header, seen) = (batch.header(), &mut self.seen[self.place.input()]);
+        let (header, is_aborted) = (batch.header(), self.plan.aborted.contains(batch.header()));
+        let is_spent = self.stage == Stage::Checking && !is_aborted && self.is_spent_marker(header);
+        let seen = &mut self.seen[self.place.input()];
         let replaces = self.plan.lets_replace(header);
         let is_its_turn = replaces == (self.stage == Stage::Noting);
         if !replaces {
@@ -259,30 +265,40 @@ impl Pass {
         {
             seen.empty_bytes += batch.len() as u64;
         }
-        let (is_aborted, mut inflated) = (self.plan.aborted.contains(header), 0);
+        let mut inflated = 0;
         if let Ok(mut records) = Records::of(batch) {
             while let Ok(Some(record)) = records.next_record() {
                 let place = self.place.take();
                 inflated += record.size() as u64 + KEY_BYTES;
-                if !is_its_turn {
+                seen.has_new_tombstone |= self.plan.is_new_tombstone(header, &record) && !is_aborted;
+                if is_aborted || is_spent {
+                    mark!("storage: compaction removes an aborted record", if is_aborted);
+                    mark!("storage: a marker is purged", if is_spent);
+                    self.keys.dropped.insert(place);
                     continue;
                 }
                 // The key of a transaction's marker says what kind it is, and is none of the topic's.
-                if let Some(key) = record.key.filter(|_| !is_aborted && !header.is_control()) {
-                    self.keys.add(disk, key, place, replaces)?;
-                    self.noted_records += u64::from(replaces);
-                }
-                if is_aborted || self.plan.purges(header, &record) {
-                    mark!("storage: compaction removes an aborted record", if is_aborted);
-                    mark!("storage: a marker is purged", if header.is_control());
+                let Some(key) = record.key.filter(|_| is_its_turn && !header.is_control()) else { continue };
+                self.keys.add(disk, key, place, replaces)?;
+                self.noted_records += u64::from(replaces);
+                if record.value.is_none() && record.offset < self.plan.horizon {
                     self.keys.dropped.insert(place);
-                } else {
-                    seen.has_new_tombstone |= self.plan.is_new_tombstone(header, &record);
                 }
             }
         }
         seen.end = seen.end.max(Some((header.end_offset(), self.place)));
         Ok(ControlFlow::Continue(inflated))
+    }
+
+    /// It must be shown the log's batches from the start. Whoever copies the log through Fetch knows nothing of
+    /// [`Log::purged`](crate::Log::purged), so a marker outlasts its transaction's records.
+    fn is_spent_marker(&mut self, header: BatchHeader<'_>) -> bool {
+        let Some(producer) = header.transactional_producer() else { return false };
+        if !header.is_control() {
+            self.awaiting_markers.extend((header.record_count() > 0).then_some(producer.id));
+            return false;
+        }
+        !self.awaiting_markers.remove(&producer.id) && self.plan.purges_marker(header.base_offset())
     }
 
     fn copy_slice(&mut self, disk: &dyn Disk, end: Offset) -> Result<(), Stop> {

@@ -76,14 +76,15 @@ impl Plan {
         header.end_offset() > self.cleaned && !self.skips.iter().any(|skip| skip.hides(header))
     }
 
+    /// A marker counts as one: a replica that has a transaction's records must not miss it.
     pub(super) fn is_new_tombstone(&self, header: BatchHeader<'_>, record: &Record<'_>) -> bool {
-        is_tombstone(header, record) && record.offset >= self.cleaned.max(self.horizon)
+        let is_tombstone = header.is_control() || record.key.is_some() && record.value.is_none();
+        is_tombstone && record.offset >= self.cleaned.max(self.horizon)
     }
 
-    /// Whether the record goes whatever other records the log has.
-    pub(super) fn purges(&self, header: BatchHeader<'_>, record: &Record<'_>) -> bool {
-        let is_last_marker = || header.is_control() && self.pinned.binary_search(&record.offset).is_ok();
-        is_tombstone(header, record) && record.offset < self.horizon && !is_last_marker()
+    /// Whether the marker at this offset goes, if its transaction has no record left.
+    pub(super) fn purges_marker(&self, offset: Offset) -> bool {
+        offset < self.horizon && self.pinned.binary_search(&offset).is_err()
     }
 
     pub(super) fn drops_batch(&self, header: BatchHeader<'_>) -> bool {
@@ -95,9 +96,4 @@ impl Plan {
             // A repair may bring the records back to a copy of this log, which must then know that they were aborted.
             && !(header.end_offset() > self.horizon && self.aborted.contains(header))
     }
-}
-
-/// A marker counts as one: a replica that has a transaction's records must not miss it.
-fn is_tombstone(header: BatchHeader<'_>, record: &Record<'_>) -> bool {
-    header.is_control() || record.key.is_some() && record.value.is_none()
 }

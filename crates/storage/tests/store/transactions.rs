@@ -72,6 +72,10 @@ impl Twin {
             let transactions = log.transactions();
             assert!(transactions.last_number(id) == number || transactions.may_have_forgotten(id, number));
         }
+        for batch in batches.iter().filter(|it| it.header().is_transactional() && it.header().record_count() > 0) {
+            let marker = self.marker_after(batch.header().base_offset() as usize, log.end());
+            assert!(marker.is_none_or(|marker| batches.iter().any(|it| marker_of(it) == Some(marker))));
+        }
         let is_served = |it: &Batch| {
             let (header, at) = (it.header(), it.header().base_offset());
             at < stable
@@ -170,9 +174,14 @@ fn run(retention: Retention) {
         rig.wait(100);
         twin.check(&mut rig);
         if retention.compact {
+            // One pass removes the last records of transactions, and the next their markers.
+            for _ in 0..2 {
+                twin.0.extend((0..100).map(|key| write(&mut rig, None, key % 10, Some(0))));
+                rig.commit_all();
+                rig.wait(100);
+            }
             let batches = rig.read_all(P);
-            assert_eq!(batches.iter().filter_map(|it| marker_of(it)).count(), PRODUCERS as usize);
-            assert!(records(&batches).len() <= 10 + PRODUCERS as usize);
+            assert_eq!(batches.iter().filter(|it| it.header().is_transactional() && it.header().record_count() > 0).count(), PRODUCERS as usize);
             assert_eq!(rig.log().aborted_within(0..Offset::MAX).count(), 0);
         }
     });
