@@ -5,7 +5,7 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 
-use crate::{Batch, BatchHeader, NewBatch, Offset};
+use crate::{Batch, BatchHeader, Offset};
 
 /// To cut one means to walk its headers.
 const PACK_BYTES: usize = 64 << 10;
@@ -64,20 +64,16 @@ impl Batches {
         (end.map(|end| Self { bytes: self.bytes.split_to(len), end }), Some(self.first().size()))
     }
 
-    /// Adds them to `pieces`, with one batch without records in the place of each run of hidden ones. The rest are not copied.
-    pub fn hide(mut self, is_hidden: impl Fn(BatchHeader<'_>) -> bool, pieces: &mut Vec<Self>) {
+    /// Adds all but the hidden ones to `pieces`, without copying them. Returns the last batch, if that is hidden.
+    pub fn hide(mut self, is_hidden: impl Fn(BatchHeader<'_>) -> bool, pieces: &mut Vec<Self>) -> Option<Batch> {
+        let mut hidden = None;
         while !self.is_empty() {
-            let hides = is_hidden(self.first());
-            let run = self.headers().take_while(|&header| is_hidden(header) == hides);
-            let (len, last) = run.fold((0, self.first()), |(len, _), header| (len + header.size(), header));
-            let (end, epoch) = (last.end_offset(), last.leader_epoch());
-            let bytes = self.bytes.split_to(len);
-            pieces.push(if hides {
-                NewBatch::empty().place(end - 1, epoch).into()
-            } else {
-                Self { bytes, end }
-            });
+            let kept = self.headers().take_while(|&header| !is_hidden(header));
+            let (len, end) = kept.fold((0, 0), |(len, _), header| (len + header.size(), header.end_offset()));
+            hidden = (len == 0).then(|| Batch(self.bytes.split_to(self.first().size())));
+            pieces.extend((len > 0).then(|| Self { bytes: self.bytes.split_to(len), end }));
         }
+        hidden
     }
 
     fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {

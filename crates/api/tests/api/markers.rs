@@ -1,7 +1,7 @@
 //! A partition's side of transactions, with the test as their coordinator.
 
 use shoal_base::{
-    About, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS,
+    About, Batch, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS,
     TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
@@ -9,7 +9,7 @@ use shoal_kafka_codec::messages::{
     DescribeProducersRequest, ListOffsetsRequest, ProduceRequest, TransactionalId,
 };
 use shoal_metadata::{Partition, Record, Topic};
-use shoal_records::Codec;
+use shoal_records::{Codec, marker_of};
 use shoal_replication::Inquiry;
 use uuid::Uuid;
 
@@ -136,6 +136,19 @@ fn committed_reads_stop_at_an_open_transaction_and_leave_out_an_aborted_one() {
     cluster.mark(marker(0, 2, true));
     assert_eq!(cluster.stable(), (vec![1, 2, 3, 4], 5, 5));
     assert_eq!(fetched(&cluster.ask(0, 12, &fetch(&[(0, 0)])))[0].2, [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_read_that_ends_in_aborted_batches_ends_with_a_marker_and_not_with_an_empty_batch() {
+    let mut cluster = cluster();
+    cluster.begin(0, 0, permit(1));
+    cluster.offer(11, 0, 1);
+    cluster.mark(marker(0, 1, false));
+    let mut request = fetch(&[(0, 0)]).with_isolation_level(1);
+    request.topics[0].partitions[0].partition_max_bytes = 2 * transactional(0, 0).len() as i32;
+    let mut records = cluster.ask(0, 12, &request).responses.remove(0).partitions.remove(0).records.unwrap();
+    let first = Batch::split_from(&mut records).unwrap();
+    assert_eq!((first.header().base_offset(), marker_of(&first).map(|it| it.commits)), (1, Some(false)));
 }
 
 #[test]

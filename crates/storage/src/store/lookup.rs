@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use shoal_base::{Batch, Batches, Moment, Offset, PartitionId};
+use shoal_base::{Batch, Batches, Marker, Moment, Offset, PartitionId};
+use shoal_records::marker_batch;
 
 use super::{Notice, Store};
 use crate::log::{AbortedBatches, Log};
@@ -71,12 +72,21 @@ impl Span {
         ends.map_or(0..0, |(first, last)| first.first().base_offset()..last.end_offset())
     }
 
-    /// Puts batches without records in their place.
+    /// If the last batch goes, an abort marker takes its place and brings the reader to its end. Librdkafka would take a
+    /// batch without records for one that is too large to fetch.
     pub fn hide_aborted(&mut self, aborted: &AbortedBatches) {
-        if !aborted.is_empty() {
-            for piece in std::mem::take(&mut self.pieces) {
-                piece.hide(|header| aborted.contains(header), &mut self.pieces);
-            }
+        if aborted.is_empty() {
+            return;
+        }
+        let mut last = None;
+        for piece in std::mem::take(&mut self.pieces) {
+            last = piece.hide(|header| aborted.contains(header), &mut self.pieces);
+        }
+        if let Some(last) = last.as_ref().map(Batch::header) {
+            let producer = last.transactional_producer().expect("it was aborted");
+            let marker = Marker { producer, number: 0, commits: false, coordinator_epoch: -1 };
+            let stand_in = marker_batch(marker, last.max_timestamp());
+            self.pieces.push(stand_in.place(last.end_offset() - 1, last.leader_epoch()).into());
         }
     }
 
