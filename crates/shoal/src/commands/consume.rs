@@ -46,6 +46,9 @@ pub struct Args {
     /// Wait for new records, instead of stopping at the present end
     #[arg(short, long)]
     follow: bool,
+    /// Also print the records of transactions that are open or aborted
+    #[arg(long)]
+    uncommitted: bool,
     /// Stop after this many
     #[arg(short = 'n', long, alias = "max-messages")]
     count: Option<u64>,
@@ -69,7 +72,7 @@ struct Part {
 type Parts = BTreeMap<i32, Part>;
 
 pub fn run(
-    Args { topic: name, from, key, follow, count, partition, format, connect, .. }: Args,
+    Args { topic: name, from, key, follow, uncommitted, count, partition, format, connect, .. }: Args,
 ) -> Result<()> {
     connect.run(async |client| {
         let confirmed = find_whole_topic(&client, &name, TIME_TO_SETTLE).await?;
@@ -114,10 +117,16 @@ pub fn run(
                 return Ok(());
             }
             let (mut answered, mut has_moved) = (0, false);
-            for answer in fetch(&client, &topic, &parts).await {
+            for answer in fetch(&client, &topic, &parts, uncommitted).await {
                 let Some(part) = parts.get_mut(&answer.partition_index) else { continue };
                 match check(answer.error_code, None) {
                     Ok(()) => {
+                        let (at, stable) = (answer.partition_index, answer.last_stable_offset);
+                        let is_held_up = stable == part.next && stable < answer.high_watermark;
+                        if is_held_up && !follow && !uncommitted && moved_at.elapsed() >= POLL {
+                            eprintln!("partition {at} is read up to offset {stable}, where a transaction is still open");
+                            part.wanted.end = stable;
+                        }
                         has_moved |= printer.print(answer, part)?;
                         answered += 1;
                     }
@@ -200,7 +209,7 @@ async fn bounds(
 }
 
 /// One request to each leader. What fails is left out.
-async fn fetch(client: &Client, topic: &Topic, parts: &Parts) -> Vec<PartitionData> {
+async fn fetch(client: &Client, topic: &Topic, parts: &Parts, uncommitted: bool) -> Vec<PartitionData> {
     let mut by_leader = BTreeMap::<BrokerId, Vec<_>>::new();
     for (&at, part) in parts {
         let wanted = FetchPartition::default().with_partition(at).with_fetch_offset(part.next);
@@ -213,6 +222,7 @@ async fn fetch(client: &Client, topic: &Topic, parts: &Parts) -> Vec<PartitionDa
         let request = FetchRequest::default()
             .with_max_wait_ms(POLL.as_millis() as i32)
             .with_min_bytes(1)
+            .with_isolation_level((!uncommitted).into())
             .with_topics(vec![wanted.with_partitions(partitions)]);
         let client = client.clone();
         calls.spawn(async move { client.call_once(Target::Broker(leader), &request).await });
@@ -237,7 +247,7 @@ impl Printer {
         while !bytes.is_empty() {
             let batch = Batch::split_from(&mut bytes)?;
             let mut records = Records::of(&batch)?;
-            while let Some(record) = records.next_record()? {
+            while let Some(record) = records.next_record()?.filter(|_| !batch.header().is_control()) {
                 let has_key = self.key.as_ref().is_none_or(|key| record.key == Some(key.as_encoded_bytes()));
                 if has_key && record.offset >= from && part.wanted.contains(&record.offset) && self.left > 0 {
                     self.left -= 1;

@@ -102,7 +102,7 @@ fn read_lost(
 
 fn print(out: &mut impl Write, batch: &Batch, format: RecordFormat) -> Result<()> {
     let mut records = Records::of(batch)?;
-    while let Some(record) = records.next_record()? {
+    while let Some(record) = records.next_record()?.filter(|_| !batch.header().is_control()) {
         format.write(out, None, record)?;
     }
     Ok(())

@@ -124,7 +124,7 @@ async fn first_record(client: &Client, position: &Position, mut from: Offset) ->
             let batch = Batch::split_from(&mut bytes)?;
             let mut records = Records::of(&batch)?;
             while let Some(record) = records.next_record()? {
-                if record.offset >= from {
+                if record.offset >= from && !batch.header().is_control() {
                     let json = record_as_json(Some(position.partition), record);
                     return Ok(Some(Found { offset: record.offset, unix_ms: record.timestamp, json }));
                 }

@@ -30,7 +30,7 @@ pub struct Cleanup {
 impl Cleanup {
     fn of(topic: &Topic, cluster: &BTreeMap<String, String>) -> Self {
         let inherited = |name: &str| {
-            cluster.get(name).filter(|_| !is_internal(topic) || !name.starts_with("log."))
+            cluster.get(name).filter(|_| !Topic::is_internal(&topic.name) || !name.starts_with("log."))
         };
         let given = |name: &str| {
             topic.config.given.get(name).or(inherited(name_in_cluster(name))).map(String::as_str)
@@ -122,7 +122,7 @@ impl Terms {
             let cleanup = Cleanup::of(topic, &newest.settings().given);
             if self.of(&topic.name).last().is_none_or(|last| last.cleanup != cleanup) {
                 self.check_asked(None, &newest.settings().given);
-                if !is_internal(topic) {
+                if !Topic::is_internal(&topic.name) {
                     self.check_asked(Some(&topic.name), &topic.config.given);
                 }
                 let terms = self.terms.entry(topic.name.as_str().into()).or_default();
@@ -161,8 +161,4 @@ mod tests {
     fn so_is_one_that_nobody_sent() {
         check(&[("retention.ms", "-1"), ("retention.bytes", "1")]);
     }
-}
-
-fn is_internal(topic: &Topic) -> bool {
-    [Topic::OF_GROUPS, Topic::OF_TRANSACTIONS].contains(&topic.name.as_str())
 }
