@@ -42,7 +42,7 @@ name a task:
 const SEEDS: &str = "0..2000";
 /// The first whole version, as in `lab/yardstick/series.py`.
 const BASELINE: &str = "6c9468c";
-const LAST_RELEASE: &str = "cfeff3c";
+const LAST_RELEASE: &str = "STANDIN";
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
@@ -122,14 +122,18 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     measure("lab/yardstick/capacity", &[&systems, arguments].concat())
 }
 
-/// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.
 fn build_commit(commit: &str, folder: &str) -> Result<()> {
     let folder = root().join(folder);
-    let archive = folder.join("sources.tar");
-    fs::create_dir_all(&folder)?;
-    run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive).current_dir(root()))?;
-    run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+    unpack(commit, &folder)?;
     run(cargo("build --release --locked --package shoal --target-dir target").current_dir(&folder))
+}
+
+/// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.
+fn unpack(commit: &str, folder: &Path) -> Result<()> {
+    let archive = folder.join("sources.tar");
+    fs::create_dir_all(folder)?;
+    run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive).current_dir(root()))?;
+    run(Command::new("tar").arg("-xf").arg(&archive).current_dir(folder))
 }
 
 fn retention(arguments: &[String]) -> Result<()> {

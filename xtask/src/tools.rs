@@ -6,7 +6,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
 
-use crate::{root, run};
+use crate::{LAST_RELEASE, cargo, root, run, unpack};
 
 /// A program, and the Debian package that holds it.
 type Tool = (&'static str, &'static str);
@@ -42,8 +42,27 @@ pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT, COMPILER
 
 /// Everything that the tests need.
 pub fn fetch() -> Result<()> {
-    install(FOR_TESTS)?;
-    fetch_clients()
+    thread::scope(|scope| {
+        let built = scope.spawn(build_last_release);
+        install(FOR_TESTS)?;
+        fetch_clients()?;
+        built.join().expect("running a command does not panic")
+    })
+}
+
+/// The tests of upgrades run `target/last-release/shoal`. It is built from this repository's history, as the tests are.
+fn build_last_release() -> Result<()> {
+    let folder = root().join("target/last-release");
+    let (sources, built) = (folder.join("sources"), folder.join(LAST_RELEASE));
+    if built.exists() {
+        return Ok(());
+    }
+    unpack(LAST_RELEASE, &sources)?;
+    let mut build = cargo("build --quiet --locked --package shoal --target-dir target");
+    run(build.env("CARGO_INCREMENTAL", "0").current_dir(&sources))?;
+    fs::rename(sources.join("target/debug/shoal"), folder.join("shoal"))?;
+    fs::remove_dir_all(sources)?;
+    Ok(fs::write(built, "")?)
 }
 
 pub fn install(tools: &[Tool]) -> Result<()> {

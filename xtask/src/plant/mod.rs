@@ -18,7 +18,8 @@ use crate::root;
 
 const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
-const CLIENTS: [&str; 5] = ["go-clients", "java-client", "java-tools", "node-client", "python-client"];
+const CLIENTS: [&str; 7] =
+    ["last-release", "s3-server", "go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
 /// With no names, plants every bug. `--share K/N` takes every Nth of them from the Kth on, in a scratch copy of its own.
 ///

@@ -33,6 +33,7 @@ mod slow;
 mod stalls;
 mod stock_clients;
 mod syncs;
+mod upgrades;
 mod useless;
 
 mod limits {

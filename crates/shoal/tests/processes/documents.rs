@@ -6,6 +6,7 @@ use std::process::Command;
 
 use shoal_local_cluster::private_address;
 
+use crate::foreign;
 use crate::harness::{Expect, Folder, SHOAL};
 
 pub fn repository() -> PathBuf {
@@ -45,12 +46,25 @@ fn network(which: u32) -> String {
 #[test]
 fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
     let folder = Folder::new();
-    let commands = ["operations", "monitoring", "upgrading", "runbook"]
+    let commands = ["operations", "monitoring", "runbook"]
         .map(|page| commands_in(&format!("docs/{page}.md")))
         .concat()
         .replace("10.0.0.", &network(0));
     let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
     folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
+}
+
+#[test]
+fn a_cluster_of_the_last_release_is_upgraded_as_the_guide_says() {
+    let folder = Folder::new();
+    let first_cluster = commands_in("docs/operations.md");
+    let (first_cluster, _) = first_cluster.split_once("shoal consume orders\n").unwrap();
+    let commands =
+        (first_cluster.to_owned() + &commands_in("docs/upgrading.md")).replace("10.0.0.", &network(3));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
+    let mut bash = bash(&folder);
+    bash.arg(script).env("ROOT", folder.join("")).env("INSTALLED", foreign::last_release());
+    folder.start("upgrade", &mut bash).succeeds();
 }
 
 #[test]

@@ -13,6 +13,10 @@ pub fn fetched(folder: &str) -> PathBuf {
     path
 }
 
+pub fn last_release() -> PathBuf {
+    fetched("last-release").join("shoal")
+}
+
 /// With the jars of a fetched folder. Many run at once and none for long, so it is set to start cheaply.
 pub fn java(jars: &str) -> Command {
     let mut java = Command::new("java");

@@ -14,16 +14,25 @@ use super::network::{Network, address_of};
 use super::observer::wait_for;
 use super::shim::Shim;
 use super::{Broker, Floating, Setup, system};
+use crate::foreign;
 use crate::limits::EVENTUALLY;
 
 const RACKS: Broker = 3;
 const JOIN_LIST: Broker = 3;
+
+#[derive(Clone, Copy)]
+pub enum Build {
+    LastRelease,
+    Present,
+}
 
 pub struct Cluster {
     machines: Vec<Machine>,
     pub network: Network,
     /// For the brokers that start from now on: their own, and the one that they also accept.
     pub secrets: [&'static str; 2],
+    /// Of the brokers that start from now on.
+    pub build: Build,
     pub(super) floating: Option<Floating>,
     pub(super) runtime: Runtime,
 }
@@ -41,7 +50,7 @@ fn peer_address(id: Broker) -> String {
 }
 
 impl Cluster {
-    pub(super) fn form(Setup { brokers, floating, disk_bytes, .. }: Setup) -> Self {
+    pub(super) fn form(Setup { brokers, floating, disk_bytes, build, .. }: Setup) -> Self {
         let scratch = scratch_folder();
         let machine = |id| Machine {
             process: None,
@@ -53,6 +62,7 @@ impl Cluster {
             machines: (0..brokers).map(machine).collect(),
             network: Network::new(floating),
             secrets: ["only for the fault tests", ""],
+            build,
             floating,
             runtime: runtime::Builder::new_current_thread().enable_all().build().unwrap(),
         };
@@ -66,7 +76,10 @@ impl Cluster {
     /// A subcommand that takes the join list and the secret.
     fn with_seeds(&self, subcommand: &str) -> Command {
         let join: Vec<_> = (0..JOIN_LIST.min(self.machines.len() as Broker)).map(peer_address).collect();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
+        let mut command = Command::new(match self.build {
+            Build::LastRelease => foreign::last_release(),
+            Build::Present => env!("CARGO_BIN_EXE_shoal").into(),
+        });
         command.args([subcommand, "--join", &join.join(",")]);
         command.envs(["SHOAL_CLUSTER_SECRET", "SHOAL_ACCEPTED_SECRET"].into_iter().zip(self.secrets));
         command

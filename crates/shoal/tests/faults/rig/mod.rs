@@ -28,7 +28,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{env, panic, thread};
 
-pub use cluster::Cluster;
+pub use cluster::{Build, Cluster};
 pub use commands::{Way, values};
 pub use disk::Disk;
 pub use floating::{Answer, Floating};
@@ -53,12 +53,20 @@ pub struct Setup {
     pub request_timeout: Duration,
     pub floating: Option<Floating>,
     pub disk_bytes: u64,
+    pub build: Build,
 }
 
 impl Setup {
     pub fn of(brokers: Broker) -> Self {
         let request_timeout = Duration::from_secs(1);
-        Self { brokers, value_bytes: 200, request_timeout, floating: None, disk_bytes: disk::USUAL_BYTES }
+        Self {
+            brokers,
+            value_bytes: 200,
+            request_timeout,
+            floating: None,
+            disk_bytes: disk::USUAL_BYTES,
+            build: Build::Present,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 # Machines for the runbook's commands: each is a loopback address, with its files under $ROOT/ADDRESS.
 set -e
-declare -A running
+declare -A running binary
 
 ssh() {
   local host=$1 line
@@ -13,7 +13,7 @@ ssh() {
 systemctl() {
   case $1 in
     start | enable)
-      setpriv --pdeathsig KILL shoal broker --config "$ROOT/$host/etc/shoal.env" --data-dir "$ROOT/$host/data" \
+      setpriv --pdeathsig KILL "${binary[$host]:-${INSTALLED:-shoal}}" broker --config "$ROOT/$host/etc/shoal.env" --data-dir "$ROOT/$host/data" \
         >>"$ROOT/$host.log" 2>&1 &
       running[$host]=$! ;;
     stop | disable)
@@ -22,6 +22,11 @@ systemctl() {
     restart) systemctl stop && systemctl start ;;
     *) return 1 ;;
   esac
+}
+
+# A machine has the binary $INSTALLED until it installs the one under test.
+dpkg() {
+  binary[$host]=shoal
 }
 
 crash() {
