@@ -49,7 +49,7 @@ This took three guesses, and only real machines told them apart. They were 150 b
 |---|---|
 | Twice the median peer's longest wait | Calm at a light load, and it relieved a machine with 50 ms of delay in 4.7 s and one with a capped disk in 3.5 s. It missed 5% loss, which raised the p99 from 29 to 45 ms. **Near saturation it failed:** hosts that took 2 to 7 times as long were demoted, 399 to 783 leaders moved, and where we could tell the p99 hardly changed. |
 | No more than 40 ms while the median peer keeps to that | A guess made before those figures came, in the wrong direction. |
-| **Six times,** as built | The faults that were worth a reaction took 9 to 60 times as long. It is calm in a script made after the failed run. [Among 300 brokers](../docs/scale.md#300-brokers-by-script) on other machines, with a round trip of 5 ms in the median, it blamed nobody in a quiet minute or for the starved machine, and nobody either at 23 ms. |
+| **Six times,** as built | The faults that were worth a reaction took 9 to 60 times as long. It is calm in a script made after the failed run. [Among 300 brokers](scale-runs.md#300-brokers-by-script) on other machines, with a round trip of 5 ms in the median, it blamed nobody in a quiet minute or for the starved machine, and nobody either at 23 ms. |
 
 Six times failed two fault tests on a busy machine. Among three brokers the median peer is the only other one, and its odd wait of 20 to 40 ms hid a broker
 that took 240 ms all the time. On a quiet machine it had also let the minute's p99 of `slow-disk` rise to 253 ms and that of `slow-cpu` to 58 ms, in one run each. So fifteen times the typical wait is now enough as well. By our estimate that changes nothing near saturation, where the typical wait is
@@ -67,7 +67,7 @@ With the bar as it is now (`60c482f`), on a quiet machine, **two goals for the m
 | `slow-link` | 1 | 14 ms | **425** ms; 300 | 3.6 s |
 | `hiccups` | 1 | | 57 ms, with no copy short and no election | 0.13 s |
 
-The host took CPU away during the third `slow-disk`. On 30 real machines [this bar did nothing for ten minutes](../docs/scale.md#150-brokers-for-ten-minutes), but it left 50 ms of delay unrelieved at a very light load.
+The host took CPU away during the third `slow-disk`. On 30 real machines [this bar did nothing for ten minutes](scale-runs.md#150-brokers-for-ten-minutes), but it left 50 ms of delay unrelieved at a very light load.
 
 ## Where the time goes
 

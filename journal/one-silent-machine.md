@@ -67,11 +67,11 @@ percentile. Thirty brokers also stalled in each. The short wait fenced no living
 That is about six hours of machine time, which cannot show how often a host freezes a guest to migrate it. Nor did one machine alone lose power in those runs.
 
 In [later runs](../docs/scale.md) one machine among 100 did lose power, and was fenced after 0.6 to 0.7 s. No living machine was fenced in some 12 minutes there, or in 12 on 30 machines.
-Nor was one in [another 13 minutes](../docs/scale.md#150-brokers-for-ten-minutes) on 30 machines of one core, of which one had 50 ms of delay and one lost 5% of its packets.
+Nor was one in [another 13 minutes](scale-runs.md#150-brokers-for-ten-minutes) on 30 machines of one core, of which one had 50 ms of delay and one lost 5% of its packets.
 
 ## Beside the long wait
 
 In three runs of `machine-loss` in turn on a quiet machine, new leaders took 0.43 to 0.47 s at `60c482f`, and 3.0 s at `02ccf13`. The longest waits were 1.13, 1.55 and 1.63 s,
 against 4.5, 3.7 and 4.4 s. The last misses the goal of 1.6 s, on a host that was short of CPU. In the same runs `rack-loss-stock` had a p99 of 37, 51 and 54 ms, a longest wait of
 0.69, 0.65 and 0.72 s, and a read p99 of at most 68 ms. Kafka did not take turns with them.
-In [a later series](../docs/benchmarks.md#losses-of-power-on-a-later-build) it did, and the longest waits of `machine-loss` were 1.17, 1.32 and 1.30 s.
+In [a later series](first-series.md#losses-of-power-on-a-later-build) it did, and the longest waits of `machine-loss` were 1.17, 1.32 and 1.30 s.
