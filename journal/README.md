@@ -88,6 +88,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [scale-runs](scale-runs.md): every run with many brokers before the first release.
+- [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.

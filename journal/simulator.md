@@ -92,3 +92,29 @@ A later run of over 70,000 seeds, with producers that move on, found two more, a
   forget, and leaves that disk out of the audit. A real cluster has no such protection. Only after the storm do some seeds
   damage every copy of one partition, each in other records (`chaos/rot.rs`).
 - The sockets, threads and handshakes of `crates/server` are not in it.
+
+## The first 100,000 seeds
+
+At commit `c366795`, 100,000 fresh seeds all passed at the first try: `cargo run -p shoal-sim --profile sim -- 1000000..1100000`.
+They cover 267 hours of simulated time, 84 million acknowledged records and 2.6 million offset commits, with
+5.6 million packets lost, 6.0 million doubled, 3.7 million unsynced writes lost or torn, and these faults:
+
+| Fault | Times | Fault | Times |
+|---|--:|---|--:|
+| SIGTERM | 37,280 | Loss, delay and duplication | 54,560 |
+| Clock rate | 18,590 | Metadata delayed | 36,710 |
+| Connections reset | 18,593 | Pause | 55,287 |
+| Crash | 74,078 | Pause of the data thread | 17,968 |
+| Cut, a leader from its followers | 17,451 | Power cut during recovery | 18,510 |
+| Cut, any split | 36,170 | Power cut of every machine, and one disk forgets | 37,988 |
+| Cut, one broker | 54,460 | Power cut, a rack | 35,728 |
+| Cut, one way | 36,464 | Power cut, every machine | 36,223 |
+| Cut, racks | 36,549 | Power cut, one machine | 70,996 |
+| Cut, two brokers | 35,935 | Reassignment | 24,989 |
+| Drain of a voter | 7,067 | Records deleted | 21,899 |
+| Election of preferred leaders | 14,046 | Rolled-back disk | 63,436 |
+| Failed syncs | 37,188 | Slow disk | 37,180 |
+| Flipped bit | 27,632 | Topic created and deleted | 17,218 |
+| Freeze of a machine | 18,287 | Truncated file | 14,302 |
+| Full disk | 36,879 | Wall clock jump | 17,974 |
+| Hung disk | 36,418 | Wiped disk | 29,246 |
