@@ -115,6 +115,7 @@ pub(crate) struct Connections {
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
+    pub by_topic: crate::topic_meter::TopicMeter,
     pub throttles: Throttles,
     /// See [`Api::large_answers`](crate::Api::large_answers).
     pub large_answers: Vec<ConnectionId>,

@@ -28,6 +28,7 @@ mod quotas;
 mod request;
 mod security;
 mod table;
+mod topic_meter;
 mod topics;
 
 use std::collections::BTreeMap;

@@ -24,6 +24,7 @@ impl Handler for EnvelopeRequest {
             Ok(
                 Question::Events { .. }
                 | Question::Traffic { .. }
+                | Question::Topics { .. }
                 | Question::Excuse { .. }
                 | Question::Greedy
                 | Question::Coordinators,
@@ -46,6 +47,9 @@ impl Handler for EnvelopeRequest {
             )),
             Ok(Question::Events { after }) => answer(&Happening::after(image, after)),
             Ok(Question::Traffic { since }) => answer(&api.meter.seconds(call.now.unix_ms, since)),
+            Ok(Question::Topics { named }) => {
+                answer(&api.connections.by_topic.report(api.me, call.replicas, named.as_deref()))
+            }
             Ok(Question::Greedy) => {
                 let busiest = api.troubles.busiest.iter().map(ToString::to_string);
                 let debtors = api.connections.throttles.report(call.now.at).debtors;

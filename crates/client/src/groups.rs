@@ -100,11 +100,23 @@ impl Client {
         groups.found.dedup_by(|a, b| a.name == b.name);
         groups.unanswered.sort_unstable();
 
-        let positions = groups.found.iter().flat_map(|group| &group.positions);
+        self.measure(&mut groups.found).await?;
+        Ok(groups)
+    }
+
+    /// Those that one broker coordinates.
+    pub async fn groups_of(&self, broker: BrokerId) -> Result<Vec<Group>> {
+        let mut groups = self.groups_at(broker, None).await?.0.found;
+        self.measure(&mut groups).await?;
+        Ok(groups)
+    }
+
+    async fn measure(&self, groups: &mut [Group]) -> Result<()> {
+        let positions = groups.iter().flat_map(|group| &group.positions);
         let topics = Vec::from_iter(positions.map(|it| it.topic.clone()).collect::<BTreeSet<_>>());
         let ends = self.offsets(&self.metadata(Some(&topics)).await?.topics, Edge::End).await;
-        groups.found.iter_mut().for_each(|group| group.measure(&ends));
-        Ok(groups)
+        groups.iter_mut().for_each(|group| group.measure(&ends));
+        Ok(())
     }
 
     /// A broker lists only its own groups, so the lists prove a group absent only if its coordinator gave one.

@@ -15,6 +15,8 @@ mod informants;
 mod metadata;
 mod offsets;
 mod operator;
+pub mod position;
+mod records;
 mod security;
 
 use std::time::Duration;

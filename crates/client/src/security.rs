@@ -70,6 +70,10 @@ impl Login {
         Self { mechanism, user: user.into(), password, stretched: Arc::default() }
     }
 
+    pub fn user(&self) -> &str {
+        &self.user
+    }
+
     pub(crate) async fn perform(&self, connection: &mut Connection) -> Result<()> {
         let handshake = SaslHandshakeRequest::default().with_mechanism(self.mechanism.name().into());
         let response = connection.call(&handshake).await?;

@@ -27,6 +27,8 @@ pub struct Visitor<'a> {
 
 pub type Refusal = (StatusCode, &'static str);
 
+pub type Right<'a> = (Operation, ResourceKind, &'a str);
+
 const LOG_IN: Refusal = (StatusCode::UNAUTHORIZED, "log in as a user of the cluster");
 
 impl Door {
@@ -61,16 +63,12 @@ impl Door {
         {
             return Err(LOG_IN);
         }
-        let (principal, cluster) = (format!("User:{user}"), ResourceKind::CLUSTER_NAME);
-        if !self.policy.super_users.contains(&principal)
-            && !image.access().allows(
-                &principal,
-                visitor.address,
-                Operation::Describe,
-                ResourceKind::Cluster,
-                cluster,
-            )
-        {
+        if !self.allows(
+            &user,
+            visitor.address,
+            (Operation::Describe, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME),
+            image,
+        ) {
             // Not 403, after which a browser would never ask for another name.
             return Err((
                 StatusCode::UNAUTHORIZED,
@@ -79,6 +77,19 @@ impl Door {
         }
         let hash = image.access().credentials(&user).first().map_or(Hash::Sha256, |first| first.hash);
         Ok(Some(Login::new(Mechanism::Scram(hash), user, password)))
+    }
+
+    /// The brokers check the user's rights too, but see this broker's address in place of the visitor's.
+    pub fn allows(
+        &self,
+        user: &str,
+        address: IpAddr,
+        (operation, kind, name): Right<'_>,
+        image: &Image,
+    ) -> bool {
+        let principal = format!("User:{user}");
+        self.policy.super_users.contains(&principal)
+            || image.access().allows(&principal, address, operation, kind, name)
     }
 }
 

@@ -5,14 +5,17 @@
 //! formatting happens here. What only other brokers know it fetches as any client would, and only while
 //! someone is looking.
 
+mod details;
 mod door;
 mod machine;
 mod metrics;
+mod named_metrics;
 mod overview;
 mod password_checks;
 mod places;
 mod routes;
 mod sampler;
+mod subject;
 mod survey;
 mod tls;
 mod verdict;

@@ -147,10 +147,10 @@ fn throttling(page: &mut Page, throttling: &Throttling) {
 }
 
 #[derive(Default)]
-struct Page(String);
+pub struct Page(pub String);
 
 impl Page {
-    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
         self.family(name, "gauge", help);
         self.value(name, value);
     }
@@ -170,11 +170,11 @@ impl Page {
         self.value(format!("{name}_count"), waits.count());
     }
 
-    fn family(&mut self, name: &str, kind: &str, help: &str) {
+    pub fn family(&mut self, name: &str, kind: &str, help: &str) {
         _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}");
     }
 
-    fn value(&mut self, series: impl Display, value: impl Display) {
+    pub fn value(&mut self, series: impl Display, value: impl Display) {
         _ = writeln!(self.0, "{series} {value}");
     }
 }

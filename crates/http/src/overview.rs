@@ -1,6 +1,7 @@
 //! All that the dashboard shows, as the one document that it asks for each second.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use serde_json::{Value, json};
 use shoal_client::Group;
@@ -11,7 +12,7 @@ use crate::survey::Survey;
 
 const EVENTS_SHOWN: u64 = 100;
 
-pub fn render(snapshot: &Snapshot, survey: &Survey) -> Vec<u8> {
+pub fn render(snapshot: &Snapshot, survey: &Rc<Survey>) -> Vec<u8> {
     let (sample, status) = (&snapshot.sample, snapshot.status());
     let found = survey.look();
     let until = found.complete_until.unwrap_or_default();

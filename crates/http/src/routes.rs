@@ -1,6 +1,6 @@
 //! What is served where. Nothing here changes anything.
 //!
-//! The metrics and health checks need no login, and name no topic, group or user.
+//! `/metrics` and the health checks need no login, and name no topic, group or user.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -13,22 +13,29 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode, header};
-use shoal_client::{Login, Security};
+use serde_json::Value;
+use shoal_client::{BrokerId, Login, Security};
 use shoal_node::Policy;
+use tokio::sync::Semaphore;
 
 use crate::door::{Door, Visitor};
 use crate::sampler::{Sampler, Snapshot};
+use crate::subject::Subject;
 use crate::survey::Survey;
-use crate::{Delivery, Tls, metrics, overview, verdict};
+use crate::{Delivery, Tls, details, metrics, named_metrics, overview, verdict};
 
 type Response = hyper::Response<Full<Bytes>>;
 
 /// Each keeps a connection to every broker.
 const MAX_SURVEYS: usize = 8;
+/// Each may hold the metadata of every partition, or a batch of records.
+const LOOKUPS_AT_ONCE: usize = 2;
 /// A thread that has not turned for this long is frozen. A shorter stall may pass, and a restart would cost more.
 const FROZEN_AFTER: Duration = Duration::from_secs(10);
 
 const TEXT: &str = "text/plain; charset=utf-8";
+const METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
+const JSON: &str = "application/json";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
@@ -39,6 +46,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/map.js", SCRIPT, include_str!("page/map.js")),
     ("/chart.js", SCRIPT, include_str!("page/chart.js")),
     ("/lists.js", SCRIPT, include_str!("page/lists.js")),
+    ("/details.js", SCRIPT, include_str!("page/details.js")),
 ];
 
 pub struct Site {
@@ -49,6 +57,7 @@ pub struct Site {
     door: Door,
     /// One for each login, since users may see different groups.
     surveys: RefCell<HashMap<String, Weak<Survey>>>,
+    lookups: Semaphore,
 }
 
 impl Site {
@@ -66,6 +75,7 @@ impl Site {
             brokers_take_tls,
             door: Door::new(policy),
             surveys: RefCell::default(),
+            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
         }
     }
 
@@ -97,8 +107,11 @@ impl Site {
             },
             "/metrics" => {
                 let certificate_expires = self.tls.as_ref().map(|tls| tls.served().expires);
-                let page = metrics::render(&snapshot, &self.data_dir, certificate_expires);
-                respond(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", page)
+                respond(
+                    StatusCode::OK,
+                    METRICS,
+                    metrics::render(&snapshot, &self.data_dir, certificate_expires),
+                )
             }
             _ => self.dashboard(&request, from, &snapshot).await,
         }
@@ -129,13 +142,41 @@ impl Site {
         if let Some(&(_, kind, body)) = FILES.iter().find(|(its_path, ..)| *its_path == path) {
             return respond(StatusCode::OK, kind, body);
         }
-        if path != "/overview.json" {
-            return say(StatusCode::NOT_FOUND, "try /, /metrics, /livez or /readyz");
+        let (image, me) = (&snapshot.sample.image, BrokerId(snapshot.sample.me.0));
+        let Some(subject) = Subject::of(request.uri()) else {
+            return say(StatusCode::NOT_FOUND, "try /, /metrics, /metrics/named, /livez or /readyz");
+        };
+        if let Some((login, right)) = login.as_ref().zip(subject.right())
+            && !self.door.allows(login.user(), address, right, image)
+        {
+            return say(
+                StatusCode::FORBIDDEN,
+                &format!("this user lacks the right {:?} on the {:?}", right.0, right.1),
+            );
         }
-        match self.survey(if login.is_some() { authorization } else { "" }, login) {
-            Some(survey) => respond(StatusCode::OK, "application/json", overview::render(snapshot, &survey)),
-            None => say(StatusCode::TOO_MANY_REQUESTS, "too many users are watching; use another broker"),
+        let Some(survey) = self.survey(if login.is_some() { authorization } else { "" }, login) else {
+            return say(StatusCode::TOO_MANY_REQUESTS, "too many users are watching; use another broker");
+        };
+        if let Subject::Overview = subject {
+            return respond(StatusCode::OK, JSON, overview::render(snapshot, &survey));
         }
+        let (_turn, client) = (self.lookups.acquire().await, survey.client(image));
+        let document =
+            |found: anyhow::Result<Value>| found.map(|it| respond(StatusCode::OK, JSON, it.to_string()));
+        let answer = match subject {
+            Subject::Overview => unreachable!("it has been answered"),
+            Subject::Metrics => named_metrics::render(client, me)
+                .await
+                .map(|it| respond(StatusCode::OK, METRICS, it))
+                .map_err(Into::into),
+            Subject::Topic { name, first } => document(details::topic(client, &name, first).await),
+            Subject::Records { topic, partition, from } => {
+                document(details::records(client, &topic, partition, &from).await)
+            }
+            Subject::Group(name) => document(details::group(client, &name).await),
+            Subject::Broker(id) => document(details::broker(client, id).await),
+        };
+        answer.unwrap_or_else(|why| say(StatusCode::SERVICE_UNAVAILABLE, &format!("{why:#}")))
     }
 
     fn survey(&self, key: &str, login: Option<Login>) -> Option<Rc<Survey>> {

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use shoal_client::{BrokerId, Client, Config, Groups, Security, Target};
+use shoal_metadata::{Broker, Image};
 use shoal_status::{Question, Second, Traffic};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::sleep;
@@ -19,9 +20,14 @@ const GROUPS_EVERY: Duration = Duration::from_secs(5);
 const ABANDONED_AFTER: Duration = Duration::from_secs(90);
 /// A silent broker holds up a round by this much, until it is fenced.
 const PATIENCE: Duration = Duration::from_millis(800);
+/// For what a visitor has asked for by name, which may be large.
+const LONG_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Survey {
+    sampler: Rc<Sampler>,
     client: Client,
+    patient_client: Client,
+    has_begun: Cell<bool>,
     looked_at: Cell<Instant>,
     found: RefCell<Found>,
 }
@@ -43,31 +49,58 @@ pub struct Found {
 
 impl Survey {
     pub fn start(sampler: Rc<Sampler>, security: Security) -> Rc<Self> {
-        let (connect_timeout, request_timeout, patience) = (PATIENCE, PATIENCE, PATIENCE * 3);
-        let config =
-            Config { security, connect_timeout, request_timeout, patience, ..Config::new(Vec::new()) };
-        let (client, looked_at) = (Client::new(config), Cell::new(Instant::now()));
-        let survey = Rc::new(Self { client, looked_at, found: RefCell::default() });
-        spawn_local(survey.clone().follow_traffic(sampler));
-        spawn_local(survey.clone().follow_groups());
+        let client = |request_timeout| {
+            let (security, connect_timeout, patience) =
+                (security.clone(), PATIENCE, request_timeout + 2 * PATIENCE);
+            Client::new(Config {
+                security,
+                connect_timeout,
+                request_timeout,
+                patience,
+                ..Config::new(Vec::new())
+            })
+        };
+        let survey = Rc::new(Self {
+            sampler,
+            client: client(PATIENCE),
+            patient_client: client(LONG_PATIENCE),
+            has_begun: Cell::new(false),
+            looked_at: Cell::new(Instant::now()),
+            found: RefCell::default(),
+        });
+        spawn_local(survey.clone().keep());
         survey
     }
 
-    pub fn look(&self) -> std::cell::Ref<'_, Found> {
+    /// The first look sets the survey going. One who only scrapes metrics never takes it.
+    pub fn look(self: &Rc<Self>) -> std::cell::Ref<'_, Found> {
         self.looked_at.set(Instant::now());
+        if !self.has_begun.replace(true) {
+            spawn_local(self.clone().follow_traffic());
+            spawn_local(self.clone().follow_groups());
+        }
         self.found.borrow()
     }
 
-    async fn follow_traffic(self: Rc<Self>, sampler: Rc<Sampler>) {
+    /// A client with the visitor's login, which keeps its connections from one request to the next.
+    pub fn client(&self, image: &Image) -> &Client {
+        self.looked_at.set(Instant::now());
+        introduce(&self.patient_client, image);
+        &self.patient_client
+    }
+
+    async fn keep(self: Rc<Self>) {
+        while let Some(left) = ABANDONED_AFTER.checked_sub(self.looked_at.get().elapsed()) {
+            sleep(left).await;
+        }
+    }
+
+    async fn follow_traffic(self: Rc<Self>) {
         while self.looked_at.get().elapsed() < ABANDONED_AFTER {
             let now = since_1970().as_secs() as i64;
             let mut calls = JoinSet::new();
-            for broker in sampler.take().await.iter().flat_map(|it| it.sample.image.brokers()) {
-                if !broker.is_live() {
-                    continue;
-                }
-                let (id, endpoint) = (broker.id().0, &broker.registration.client_endpoint);
-                self.client.learn_address(BrokerId(id), &endpoint.host, endpoint.port.into());
+            let snapshot = self.sampler.take().await;
+            for id in snapshot.iter().flat_map(|it| introduce(&self.client, &it.sample.image)) {
                 let since =
                     self.found.borrow().latest.get(&id).map_or(now - SECONDS_SHOWN, |last| last.unix + 1);
                 let (client, to) = (self.client.clone(), Target::Broker(BrokerId(id)));
@@ -114,6 +147,16 @@ impl Found {
         self.seconds.retain(|&unix, _| (unix - asked_at).abs() <= SECONDS_SHOWN);
         self.complete_until = Some(asked_at);
     }
+}
+
+/// Tells the client where the live brokers are, and gives their ids.
+fn introduce(client: &Client, image: &Image) -> Vec<i32> {
+    let learn = |broker: &Broker| {
+        let endpoint = &broker.registration.client_endpoint;
+        client.learn_address(BrokerId(broker.id().0), &endpoint.host, endpoint.port.into());
+        broker.id().0
+    };
+    image.brokers().filter(|broker| broker.is_live()).map(learn).collect()
 }
 
 fn since_1970() -> Duration {

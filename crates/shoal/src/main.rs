@@ -4,7 +4,6 @@ mod commands;
 mod config_file;
 mod connect;
 mod kafka_flags;
-mod position;
 mod print;
 #[cfg(test)]
 mod reference;

@@ -1,17 +1,7 @@
 //! Lengths of time and sizes as people write them. Brokers get plain numbers, as from any Kafka client.
 
 use bytesize::ByteSize;
-use jiff::{SignedDuration, Span, SpanRelativeTo};
-
-pub fn duration(typed: &str) -> Result<SignedDuration, String> {
-    let typed = typed.trim();
-    if typed.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
-        return Err("M could mean minutes or months; write min, or count in days".into());
-    }
-    let span = typed.to_ascii_lowercase().parse::<Span>();
-    let exact = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
-    exact.ok().filter(|it| !it.is_negative()).ok_or("give whole ms, s, min, h, d or w, as in 30d".into())
-}
+use shoal_client::position::duration;
 
 pub fn bytes(typed: &str) -> Result<u64, String> {
     let size = typed.trim().parse::<ByteSize>().ok().filter(|size| i64::try_from(size.0).is_ok());

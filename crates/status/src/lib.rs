@@ -10,6 +10,7 @@ mod losses;
 mod question;
 mod sample;
 mod status;
+mod topic_loads;
 mod traffic;
 
 pub use census::{Counts, TopicSummary};
@@ -18,4 +19,5 @@ pub use losses::{Losses, SetAside};
 pub use question::{Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling};
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
+pub use topic_loads::{TopicLoad, TopicLoads, TopicTraffic};
 pub use traffic::{Meter, Second, Traffic, Waits};

@@ -17,6 +17,10 @@ pub enum Question {
     Traffic {
         since: i64,
     },
+    /// Gives this broker's [`TopicLoads`](crate::TopicLoads), of all topics or of the one named.
+    Topics {
+        named: Option<String>,
+    },
     /// Gives a sentence for each client that keeps this broker busy, or is among the furthest over a quota.
     Greedy,
     /// Gives a [`Leaderless`](crate::Leaderless) for each such partition.

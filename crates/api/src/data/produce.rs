@@ -403,6 +403,11 @@ impl Api {
                     let traffic = self.meter.at(now.unix_ms);
                     traffic.records_in += u64::from(records);
                     traffic.bytes_in += u64::from(*bytes);
+                    if let Some(id) = *id {
+                        let of_topic = self.connections.by_topic.of(id.topic, replicas.image());
+                        of_topic.records_in += u64::from(records);
+                        of_topic.bytes_in += u64::from(*bytes);
+                    }
                 }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }

@@ -43,11 +43,15 @@ export const clock = unix => new Date(unix * 1000).toLocaleTimeString("en-GB");
 export const millis = ms => (ms >= 1000 ? `${+(ms / 1000).toFixed(1)} s` : `${+ms.toFixed(ms < 10 ? 1 : 0)} ms`);
 
 export function bytes(n) {
-  const power = Math.min(3, Math.floor(Math.log10(Math.max(n, 1)) / 3));
-  return `${+(n / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB"][power]}`;
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(n, 1)) / 3));
+  return `${+(n / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
 // The brokers' sentences mark commands with backticks.
 export const prose = text => text.split("`").map((part, at) => (at % 2 ? el("code", part) : part));
 export const heading = (title, ...rest) => el("div.heading", el("h2", title), rest);
 export const legend = entries => el("div.legend", entries.map(([kind, label]) => el(`span.${kind}`, el("i"), label)));
+export const figure = (label, value, unit, note) => el("div.panel", el("h2", label), el("b", value, " ", el("small", unit)), el("span.note", note));
+
+// To another page of the dashboard. A name may be too long for its column, so pointing at it shows it whole.
+export const link = (page, text = Object.values(page)[0]) => el("a", { href: `#${new URLSearchParams(page)}`, title: text }, text);

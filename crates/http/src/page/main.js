@@ -1,7 +1,8 @@
 // Asks for the overview each second, and draws it.
 
 import { chart } from "./chart.js";
-import { brief, bytes, clock, count, el, heading, legend, millis, prose, show, whole } from "./dom.js";
+import { drawDetails, navigate } from "./details.js";
+import { brief, bytes, clock, count, el, figure, heading, legend, millis, prose, show, whole } from "./dom.js";
 import { groups, timeline, topics } from "./lists.js";
 import { isLive, map } from "./map.js";
 
@@ -42,7 +43,6 @@ function figures({ status, traffic }) {
   const { brokers, partitions, controller, voters } = status;
   const last = traffic.seconds.find(second => second.unix === traffic.until - 1) ?? {};
   const live = brokers.filter(isLive);
-  const figure = (label, value, unit, note) => el("div.panel", el("h2", label), el("b", value, " ", el("small", unit)), el("span.note", note));
   const writable = partitions.total - partitions.offline - partitions.read_only;
   const known = controller !== null;
   return [
@@ -69,7 +69,7 @@ function drawChart(id, title, format, lines) {
 }
 
 function drawCharts() {
-  if (!overview) return;
+  if (!overview || byId("home").hidden) return drawTip();
   drawChart("throughput", "Throughput, a second", brief, [
     { key: "records", kind: "first", label: "records", filled: true },
     ...(overview.traffic.seconds.some(it => it.refused) ? [{ key: "refused", kind: "second", label: "refused batches" }] : []),
@@ -96,6 +96,7 @@ function draw() {
   if (!overview) return;
   const { status } = overview;
   show("identity", status.cluster && `cluster ${status.cluster.slice(0, 8)} · `, `as broker ${status.seen_by} sees it · version ${status.version}`);
+  if (drawDetails(overview)) return;
   show("figures", figures(overview));
   show("map", map(status, overview.traffic.by_broker));
   show("events", timeline(overview.events));
@@ -113,4 +114,6 @@ addEventListener("pointermove", event => point({ x: event.clientX, y: event.clie
 document.documentElement.addEventListener("pointerleave", () => point(null));
 addEventListener("input", draw);
 addEventListener("resize", draw);
+addEventListener("hashchange", () => navigate(draw));
+navigate(draw);
 poll();

@@ -4,7 +4,7 @@
 import { brief, count, el, heading, legend, whole } from "./dom.js";
 
 const MOST_CARDS = 18;
-const STATES = { up: "up", catching_up: "catching up", lagging: "lagging", full: "disk full", demoted: "too slow", stopped: "stopped", dead: "dead" };
+export const STATES = { up: "up", catching_up: "catching up", lagging: "lagging", full: "disk full", demoted: "too slow", stopped: "stopped", dead: "dead" };
 
 export const isLive = broker => broker.state !== "dead" && broker.state !== "stopped";
 
@@ -51,7 +51,7 @@ function attributes(broker, role, rate) {
     isLive(broker) && `${count(rate, "record")} a second`,
   ];
   const tip = lines.filter(Boolean).join("\n");
-  return { "data-broker": broker.id, "data-tip": tip, "aria-label": tip };
+  return { href: `#broker=${broker.id}`, "data-broker": broker.id, "data-tip": tip, "aria-label": tip };
 }
 
 function card(broker, role, rate) {
@@ -59,7 +59,7 @@ function card(broker, role, rate) {
     up: `${count(broker.leaders, "leader")} · ${brief(rate)}/s`,
     catching_up: `${whole(broker.copies - broker.copies_behind)} of ${whole(broker.copies)} in sync`,
   };
-  return el(`div.tile.${broker.state}`, attributes(broker, role, rate),
+  return el(`a.tile.${broker.state}`, attributes(broker, role, rate),
     el("b", broker.id),
     el("div",
       el("span.state", STATES[broker.state]),
@@ -70,5 +70,5 @@ function card(broker, role, rate) {
 }
 
 function square(broker, role, rate) {
-  return el(`div.tile.${broker.state}.${role}.${broker.draining ? "draining" : ""}`, attributes(broker, role, rate), broker.id);
+  return el(`a.tile.${broker.state}.${role}.${broker.draining ? "draining" : ""}`, attributes(broker, role, rate), broker.id);
 }

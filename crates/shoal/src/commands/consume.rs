@@ -13,6 +13,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_base::{Batch, Offset};
+use shoal_client::position::{self, Position, offsets_at};
 use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
 use shoal_records::Records;
 use tokio::task::JoinSet;
@@ -20,7 +21,6 @@ use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::connect::{Connect, find_topic, find_whole_topic};
-use crate::position::{self, Position, offsets_at};
 use crate::print::RecordFormat;
 
 /// All leaders are asked together, so a record may wait this long for an idle one.

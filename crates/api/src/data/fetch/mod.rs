@@ -36,6 +36,7 @@ use super::isolation_of;
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
+use crate::topic_meter::TopicMeter;
 use crate::{Api, ConnectionId};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
@@ -66,6 +67,7 @@ struct Context<'a> {
     replicas: &'a mut Replicas,
     watch: &'a mut Watch,
     racks: &'a mut Racks,
+    by_topic: &'a mut TopicMeter,
 }
 
 pub(crate) struct Fetches {
@@ -278,12 +280,19 @@ impl Fetches {
         self.gathered_bytes -= gathered_before;
         let may_hold = MAX_GATHERED_BYTES.saturating_sub(self.gathered_bytes);
         session.set_share(self.large_responses.share(now.at, self.gathered_bytes));
-        let charge = |bytes| match connections.throttle(connection, QuotaKey::ConsumerByteRate) {
+        let throttle = connections.throttle(connection, QuotaKey::ConsumerByteRate);
+        let charge = |bytes| match throttle {
             Some(throttle) => connections.throttles.charge(now.at, &throttle, bytes),
             None => Duration::ZERO,
         };
         let Some((to, frame)) = session.attempt(
-            &mut Context { now, replicas, watch: &mut self.watch, racks: &mut self.racks },
+            &mut Context {
+                now,
+                replicas,
+                watch: &mut self.watch,
+                racks: &mut self.racks,
+                by_topic: &mut connections.by_topic,
+            },
             may_hold,
             &mut self.alarms,
             charge,

@@ -294,6 +294,9 @@ impl Session {
                 part,
                 &mut poll.terms.budget,
             );
+            if let Some(id) = self.cursors[part.cursor].id.filter(|_| part.has_records()) {
+                cx.by_topic.of(id.topic, cx.replicas.image()).bytes_out += part.bytes as u64;
+            }
         }
         self.trickled_at =
             (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now.at);

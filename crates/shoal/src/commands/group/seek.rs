@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use shoal_client::position::{self, Position, offsets_at};
 use shoal_client::{Client, Edge};
 
 use crate::connect::find_whole_topic;
-use crate::position::{self, Position, offsets_at};
 
 #[derive(clap::Args)]
 pub struct Args {

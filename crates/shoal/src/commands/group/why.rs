@@ -1,16 +1,14 @@
 //! `shoal group why`: finds where a group is behind and commits nothing, and shows the record at which it stands.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
-use kafka_protocol::messages::FetchRequest;
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use serde::Serialize;
-use shoal_base::{Batch, Offset};
-use shoal_client::{Client, Edge, Group, Position, Scope, Setting, Target, check};
+use shoal_base::Offset;
+use shoal_client::{Client, Edge, Group, Position, Scope, Setting};
 use shoal_metadata::words::count;
-use shoal_records::Records;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::find_topic;
@@ -102,37 +100,15 @@ struct Found {
     json: serde_json::Value,
 }
 
-async fn first_record(client: &Client, position: &Position, mut from: Offset) -> Result<Option<Found>> {
-    let (topic, began) = (client.topic(&position.topic).await?, Instant::now());
-    let unreadable =
-        || format!("{}-{} cannot be read; see `shoal status`", position.topic, position.partition);
-    let leader = Target::Broker(topic.leader(position.partition).with_context(unreadable)?);
-    while Some(from) < position.end {
-        ensure!(began.elapsed() < client.config().patience, unreadable());
-        let partition = FetchPartition::default().with_partition(position.partition).with_fetch_offset(from);
-        let wanted = FetchTopic::default().with_topic(topic.name.clone()).with_topic_id(topic.id);
-        let wanted = wanted.with_partitions(vec![partition.with_partition_max_bytes(1)]);
-        let request =
-            FetchRequest::default().with_min_bytes(1).with_max_wait_ms(500).with_topics(vec![wanted]);
-        let fetched = client.call(leader, &request, |response| {
-            let answer =
-                response.responses.into_iter().flat_map(|it| it.partitions).next().unwrap_or_default();
-            check(answer.error_code, None).map(|()| answer.records.unwrap_or_default())
-        });
-        let mut bytes = fetched.await.with_context(unreadable)?;
-        while !bytes.is_empty() {
-            let batch = Batch::split_from(&mut bytes)?;
-            let mut records = Records::of(&batch)?;
-            while let Some(record) = records.next_record()? {
-                if record.offset >= from {
-                    let json = record_as_json(Some(position.partition), record);
-                    return Ok(Some(Found { offset: record.offset, unix_ms: record.timestamp, json }));
-                }
-            }
-            from = from.max(batch.header().end_offset());
-        }
-    }
-    Ok(None)
+async fn first_record(client: &Client, position: &Position, from: Offset) -> Result<Option<Found>> {
+    let (Position { topic, partition, end, .. }, mut found) = (position, None);
+    let looked = client.look_at(topic, *partition, from..end.unwrap_or(from), |record| {
+        let json = record_as_json(Some(*partition), record);
+        found = Some(Found { offset: record.offset, unix_ms: record.timestamp, json });
+        ControlFlow::Break(())
+    });
+    looked.await.with_context(|| format!("{topic}-{partition} cannot be read; see `shoal status`"))?;
+    Ok(found)
 }
 
 /// A record ages from its arrival, which clients are not told. Its timestamp is the best guess at that.

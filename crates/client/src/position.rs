@@ -5,12 +5,11 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, civil};
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp, civil};
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_base::Offset;
-use shoal_client::{Client, Edge};
 
-use crate::units;
+use crate::{Client, Edge};
 
 pub const CHOICES: &str =
     "start, end, an offset, -N for the last N, a time such as 2027-01-08T05:00Z, or an age such as '2h ago'";
@@ -35,12 +34,23 @@ impl FromStr for Position {
             (_, Ok(offset @ 0..)) => Ok(Self::At(offset)),
             (_, Ok(back)) => Ok(Self::BeforeEnd(back.saturating_neg())),
             (text, _) if text.ends_with("ago") => {
-                let age = units::duration(&typed[..typed.len() - "ago".len()])?;
+                let age = duration(&typed[..typed.len() - "ago".len()])?;
                 Ok(Self::Time(Timestamp::now().checked_sub(age).unwrap_or(Timestamp::MIN)))
             }
             _ => time(typed).map(Self::Time).map_err(|_| format!("give {CHOICES}")),
         }
     }
+}
+
+/// A length of time, such as `30d`.
+pub fn duration(typed: &str) -> Result<SignedDuration, String> {
+    let typed = typed.trim();
+    if typed.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("M could mean minutes or months; write min, or count in days".into());
+    }
+    let span = typed.to_ascii_lowercase().parse::<Span>();
+    let exact = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
+    exact.ok().filter(|it| !it.is_negative()).ok_or("give whole ms, s, min, h, d or w, as in 30d".into())
 }
 
 /// One without a zone is local.
