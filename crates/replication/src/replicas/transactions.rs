@@ -4,7 +4,7 @@
 
 use shoal_base::{BrokerId, Now, TransactionMessage, mark};
 
-use crate::Replicas;
+use super::Replicas;
 use crate::message::Message;
 
 impl Replicas {
