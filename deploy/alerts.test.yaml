@@ -212,3 +212,29 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a expires in 1d 0h 0m 0s." }
+
+  - name: only groups that are stuck or falling behind are named, also if their coordinator moves
+    interval: 1m
+    input_series:
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="stuck",topic="t"}', values: 0+10x20 stale }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="b",group="stuck",topic="t"}', values: _x21 210+10x40 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="stuck",topic="t"}', values: 7x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="stuck",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="idle",topic="t"}', values: 3x60 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="idle",topic="t"}', values: 7x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="idle",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="slow",topic="t"}', values: 20000+100x60 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="slow",topic="t"}', values: 0+50x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="slow",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="recovering",topic="t"}', values: 90000-100x60 }
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ShoalGroupStuck
+        exp_alerts:
+          - exp_labels: { job: shoal, group: stuck, topic: t, severity: warning }
+            exp_annotations: { summary: "Group stuck has members, but commits nothing in t, which grows." }
+      - eval_time: 40m
+        alertname: ShoalGroupFallingBehind
+        exp_alerts:
+          - exp_labels: { job: shoal, group: slow, topic: t, severity: warning }
+            exp_annotations: { summary: "Group slow is 24k records behind in t, and that grows." }

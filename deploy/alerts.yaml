@@ -144,6 +144,21 @@ groups:
         annotations:
           summary: "The slowest 1% of writes to {{ $labels.instance }} wait {{ $value | humanizeDuration }}."
 
+      # These two need a scrape of /metrics/named. A group's series move with its coordinator, so they are joined over brokers first.
+      - alert: ShoalGroupStuck
+        expr: delta((max by (job, group, topic) (shoal_group_lag_records))[15m:1m]) > 0 and changes((max by (job, group, topic) (shoal_group_committed_offsets))[15m:1m]) == 0 and max by (job, group, topic) (shoal_group_members) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has members, but commits nothing in {{ $labels.topic }}, which grows."
+
+      - alert: ShoalGroupFallingBehind
+        expr: max by (job, group, topic) (shoal_group_lag_records) > 10000 and deriv((max by (job, group, topic) (shoal_group_lag_records))[15m:1m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is {{ $value | humanize }} records behind in {{ $labels.topic }}, and that grows."
+
       - alert: ShoalClockWrong
         expr: abs(shoal_clock_ahead_seconds) > 5
         for: 2m

@@ -71,12 +71,14 @@ fn the_reference_lists_every_metric() {
         page = get(&cluster, "http", "/metrics", &[]).1;
         page.contains("\nshoal_leaders 1\n")
     });
+    page += &get(&cluster, "http", "/metrics/named", &[]).1;
     let told = |prefix| page.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
     let rows = told("# HELP ").zip(told("# TYPE "));
     let mut rows =
         Vec::from_iter(rows.map(|((name, help), (_, kind))| format!("| `{name}` | {kind} | {help} |\n")));
     rows.sort();
-    let head = "# Metrics\n\nGenerated from what a broker serves at `/metrics`. [Monitoring](../monitoring.md) has the alerts.\n\
+    let head = "# Metrics\n\nGenerated from what a broker serves. Those of topics and groups are at `/metrics/named`, and the others at `/metrics`.\n\
+                [Monitoring](../monitoring.md) has the alerts.\n\
                 Every broker reports the `shoal_cluster_` figures as it sees them, so take their `max`.\n\n\
                 | Metric | Type | Meaning |\n|---|---|---|\n";
     expect_test::expect_file!["../../../../docs/reference/metrics.md"]
@@ -95,6 +97,8 @@ fn promtool_accepts_the_metrics_and_all_that_uses_them() {
         page.contains("\nshoal_written_records_total 1234\n") && page.contains("\nshoal_leaders 2000\n")
     });
     assert_eq!(page.lines().count(), empty.lines().count());
+    cluster.shell("shoal group seek billing trips start");
+    page += &get(&cluster, "http", "/metrics/named", &[]).1;
 
     let read = |name| fs::read_to_string(repository().join(name)).unwrap();
     let (alerts, grafana) = (read("deploy/alerts.yaml"), read("deploy/grafana.json"));

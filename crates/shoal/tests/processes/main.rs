@@ -39,3 +39,4 @@ mod topics;
 mod transcripts;
 mod up;
 mod upgrade;
+mod watching;
