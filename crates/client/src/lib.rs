@@ -18,6 +18,7 @@ mod operator;
 pub mod position;
 mod records;
 mod security;
+mod transactions;
 
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
 pub use offsets::{Edge, Offsets};
 pub use security::{Login, Mechanism, Security};
+pub use transactions::{Transaction, Transactions};
 
 #[derive(Clone, Debug)]
 pub struct Config {
