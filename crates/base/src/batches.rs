@@ -65,7 +65,11 @@ impl Batches {
     }
 
     /// Adds all but the hidden ones to `pieces`, without copying them. Returns the last batch, if that is hidden.
-    pub fn hide(mut self, is_hidden: impl Fn(BatchHeader<'_>) -> bool, pieces: &mut Vec<Self>) -> Option<Batch> {
+    pub fn hide(
+        mut self,
+        is_hidden: impl Fn(BatchHeader<'_>) -> bool,
+        pieces: &mut Vec<Self>,
+    ) -> Option<Batch> {
         let mut hidden = None;
         while !self.is_empty() {
             let kept = self.headers().take_while(|&header| !is_hidden(header));

@@ -37,8 +37,8 @@ mod world;
 
 pub use chaos::has_transactions;
 pub use clients::{
-    Bookmark, CommittedReader, Flow, Position, TransactionalProducer, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
-    Subscriber, TopicPartition, Trouble, Way,
+    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Junk, Lost, Member, NewTopic,
+    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};

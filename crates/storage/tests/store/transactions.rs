@@ -72,7 +72,9 @@ impl Twin {
             let transactions = log.transactions();
             assert!(transactions.last_number(id) == number || transactions.may_have_forgotten(id, number));
         }
-        for batch in batches.iter().filter(|it| it.header().is_transactional() && it.header().record_count() > 0) {
+        for batch in
+            batches.iter().filter(|it| it.header().is_transactional() && it.header().record_count() > 0)
+        {
             let marker = self.marker_after(batch.header().base_offset() as usize, log.end());
             assert!(marker.is_none_or(|marker| batches.iter().any(|it| marker_of(it) == Some(marker))));
         }
@@ -181,7 +183,13 @@ fn run(retention: Retention) {
                 rig.wait(100);
             }
             let batches = rig.read_all(P);
-            assert_eq!(batches.iter().filter(|it| it.header().is_transactional() && it.header().record_count() > 0).count(), PRODUCERS as usize);
+            assert_eq!(
+                batches
+                    .iter()
+                    .filter(|it| it.header().is_transactional() && it.header().record_count() > 0)
+                    .count(),
+                PRODUCERS as usize
+            );
             assert_eq!(rig.log().aborted_within(0..Offset::MAX).count(), 0);
         }
     });

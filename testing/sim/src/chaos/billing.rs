@@ -53,7 +53,11 @@ impl Billing {
                 name: format!("billing{number}"),
                 outputs: outputs.clone(),
                 input: has_offsets.then(|| outputs[0].clone()),
-                flows: dice.pick(&[&[Flow::Explicit][..], &[Flow::Implicit], &[Flow::Explicit, Flow::Implicit]]),
+                flows: dice.pick(&[
+                    &[Flow::Explicit][..],
+                    &[Flow::Implicit],
+                    &[Flow::Explicit, Flow::Implicit],
+                ]),
                 pace: dice.span(ms(20), ms(400)),
                 frailty: dice.pick(&[0.0, 0.005, 0.03]),
                 lateness: dice.pick(&[0.0, 0.02, 0.2]),
@@ -84,8 +88,13 @@ impl Billing {
         sim.settle().await;
         let mut ends = Vec::new();
         for partition in outputs.iter() {
-            let Some(end) = sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, read_to_the_end(&sim, partition)).await else {
-                broken!(StuckReaders, "{partition} is not read to its end, long after all transactions have timed out")
+            let Some(end) =
+                sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, read_to_the_end(&sim, partition)).await
+            else {
+                broken!(
+                    StuckReaders,
+                    "{partition} is not read to its end, long after all transactions have timed out"
+                )
             };
             ends.push(end);
         }
@@ -94,9 +103,14 @@ impl Billing {
             if let Some(input) = input
                 && sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, producer.position(input)).await.is_none()
             {
-                broken!(StuckReaders, "the offset of {name} is not stable, long after all transactions have timed out");
+                broken!(
+                    StuckReaders,
+                    "the offset of {name} is not stable, long after all transactions have timed out"
+                );
             }
-            sim.within(TIME_TO_REPAIR, "a new producer gets an epoch", producer.init()).await.expect("nothing fences it");
+            sim.within(TIME_TO_REPAIR, "a new producer gets an epoch", producer.init())
+                .await
+                .expect("nothing fences it");
         }
         sim.settle().await;
         outputs.iter().zip(ends).for_each(|(partition, end)| sim.world().audit_transactions(partition, end));
@@ -174,7 +188,8 @@ impl Application {
             producer.transaction_timeout = dice.span(ms(300), LONGEST_TRANSACTION);
             producer.record_bytes = dice.scale(8, 1000) as usize;
             producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
-            let mut run = Run { sim, dice, application, flow, producer, since: Duration::ZERO, is_replaced: false };
+            let mut run =
+                Run { sim, dice, application, flow, producer, since: Duration::ZERO, is_replaced: false };
             let Err(end) = run.work().await;
             if !run.is_replaced && end != End::ForGood {
                 run.sim.sleep(run.dice.span(ms(10), secs(8))).await;
@@ -231,7 +246,9 @@ impl Run {
             let partition = self.dice.pick(&self.application.outputs);
             let tombstones = if &*partition.topic == "table" { 0.2 } else { 0.0 };
             let count = self.dice.pick(&[1, 1, 2, 4]);
-            let keys = Vec::from_iter((0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))));
+            let keys = Vec::from_iter(
+                (0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))),
+            );
             is_whole = is_whole && self.producer.write(&partition, &keys).await.is_ok();
             self.step().await?;
         }
@@ -243,7 +260,11 @@ impl Run {
         if is_whole && self.dice.chance(0.75) {
             if self.since < self.application.fenced_before.get() {
                 self.sim.world().tally.add("transactions: commits that a zombie has tried", 1);
-                self.sim.world().checks.transactions.aborted(id, || "its producer was fenced before it sent a commit".into());
+                self.sim
+                    .world()
+                    .checks
+                    .transactions
+                    .aborted(id, || "its producer was fenced before it sent a commit".into());
             }
             return self.producer.commit().await.map(|()| next).map_err(|_| End::Fenced);
         }

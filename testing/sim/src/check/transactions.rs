@@ -75,8 +75,20 @@ impl Transactions {
     }
 
     /// Returns the record's number. Its value is to begin with that, and a tombstone is known by its offset.
-    pub fn write(&mut self, transaction: TransactionId, partition: &TopicPartition, key: u8, is_tombstone: bool) -> usize {
-        self.writes.push(Write { transaction, partition: partition.clone(), key, is_tombstone, offset: None });
+    pub fn write(
+        &mut self,
+        transaction: TransactionId,
+        partition: &TopicPartition,
+        key: u8,
+        is_tombstone: bool,
+    ) -> usize {
+        self.writes.push(Write {
+            transaction,
+            partition: partition.clone(),
+            key,
+            is_tombstone,
+            offset: None,
+        });
         self.writes.len() - 1
     }
 
@@ -84,11 +96,17 @@ impl Transactions {
     pub fn place(&mut self, number: usize, offset: Offset) {
         let Write { partition, offset: known, .. } = &mut self.writes[number];
         if let Some(known) = known.replace(offset).filter(|&known| known != offset) {
-            broken!(Idempotence, "transactional record {number} of {partition} is at offsets {known} and {offset}");
+            broken!(
+                Idempotence,
+                "transactional record {number} of {partition} is at offsets {known} and {offset}"
+            );
         }
         let placed = &mut self.outputs.get_mut(partition).expect("it is an output").placed;
         if let Some(other) = placed.insert(offset, number).filter(|&other| other != number) {
-            broken!(Durability, "offset {offset} of {partition} held transactional record {other}, and now {number}");
+            broken!(
+                Durability,
+                "offset {offset} of {partition} held transactional record {other}, and now {number}"
+            );
         }
     }
 
@@ -105,14 +123,21 @@ impl Transactions {
     pub fn committed(&mut self, id: TransactionId, how: impl FnOnce() -> String) {
         let transaction = &mut self.all[id];
         match &transaction.outcome {
-            Outcome::Open => broken!(AbortedRead, "{}, but nobody has asked to commit transaction {id}", how()),
-            Outcome::Aborted(first) => broken!(AbortedRead, "{}, but transaction {id} was aborted: {first}", how()),
+            Outcome::Open => {
+                broken!(AbortedRead, "{}, but nobody has asked to commit transaction {id}", how())
+            }
+            Outcome::Aborted(first) => {
+                broken!(AbortedRead, "{}, but transaction {id} was aborted: {first}", how())
+            }
             Outcome::Committed(_) => return,
             Outcome::CommitSent => transaction.outcome = Outcome::Committed(how()),
         }
         let Some(Progress { group, after, offset, .. }) = transaction.progress.clone() else { return };
         if let Some(other) = self.continued.insert((group.clone(), after), id) {
-            broken!(ExactlyOnce, "transactions {other} and {id} of {group} have both committed the input after {after:?}");
+            broken!(
+                ExactlyOnce,
+                "transactions {other} and {id} of {group} have both committed the input after {after:?}"
+            );
         }
         if self.furthest(&group).is_none_or(|(_, furthest)| furthest.offset < offset) {
             self.furthest.insert(group, id);
@@ -121,7 +146,9 @@ impl Transactions {
 
     pub fn aborted(&mut self, id: TransactionId, how: impl FnOnce() -> String) {
         match &self.all[id].outcome {
-            Outcome::Committed(first) => broken!(Atomicity, "{}, but transaction {id} was committed: {first}", how()),
+            Outcome::Committed(first) => {
+                broken!(Atomicity, "{}, but transaction {id} was committed: {first}", how())
+            }
             Outcome::Aborted(_) => {}
             Outcome::Open | Outcome::CommitSent => self.all[id].outcome = Outcome::Aborted(how()),
         }
@@ -133,7 +160,11 @@ impl Transactions {
     }
 
     pub fn first_offset_sent_ms(&self, group: &str) -> Option<i64> {
-        self.all.iter().filter_map(|it| it.progress.as_ref()).find(|it| *it.group == *group).map(|it| it.sent_ms)
+        self.all
+            .iter()
+            .filter_map(|it| it.progress.as_ref())
+            .find(|it| *it.group == *group)
+            .map(|it| it.sent_ms)
     }
 
     /// A stable offset has come, which that transaction wrote. When it was asked for, the group was known to have come as far as `known`.
@@ -155,22 +186,34 @@ impl Transactions {
         let earlier = self.outputs[partition].placed.range(..last_stable).rev().take(16);
         for id in Vec::from_iter(earlier.map(|(_, &number)| self.writes[number].transaction)) {
             if let Outcome::Open = self.all[id].outcome {
-                self.aborted(id, || format!("broker {broker} says that {partition} is stable up to {last_stable}"));
+                self.aborted(id, || {
+                    format!("broker {broker} says that {partition} is stable up to {last_stable}")
+                });
             }
         }
     }
 
     /// Takes what `read_committed` gave from this offset on, and returns the next offset to read.
-    pub fn read(&mut self, broker: BrokerId, partition: &TopicPartition, from: Offset, batches: &[Batch]) -> Offset {
+    pub fn read(
+        &mut self,
+        broker: BrokerId,
+        partition: &TopicPartition,
+        from: Offset,
+        batches: &[Batch],
+    ) -> Offset {
         let end = batches.last().map_or(from, |last| last.header().end_offset());
         let served = self.identify(broker, partition, from, batches);
         for (&offset, &number) in &served {
             self.place(number, offset);
-            self.committed(self.writes[number].transaction, || format!("broker {broker} serves offset {offset} of {partition}"));
+            self.committed(self.writes[number].transaction, || {
+                format!("broker {broker} serves offset {offset} of {partition}")
+            });
         }
         let output = &self.outputs[partition];
         let passed = output.placed.range(from..end).filter(|(offset, _)| !served.contains_key(offset));
-        for (offset, id) in Vec::from_iter(passed.map(|(&offset, &number)| (offset, self.writes[number].transaction))) {
+        for (offset, id) in
+            Vec::from_iter(passed.map(|(&offset, &number)| (offset, self.writes[number].transaction)))
+        {
             if !self.outputs[partition].is_compacted {
                 self.aborted(id, || format!("broker {broker} passes over offset {offset} of {partition}"));
             }
@@ -178,7 +221,13 @@ impl Transactions {
         end
     }
 
-    fn identify(&self, broker: BrokerId, partition: &TopicPartition, from: Offset, batches: &[Batch]) -> BTreeMap<Offset, usize> {
+    fn identify(
+        &self,
+        broker: BrokerId,
+        partition: &TopicPartition,
+        from: Offset,
+        batches: &[Batch],
+    ) -> BTreeMap<Offset, usize> {
         let mut served = BTreeMap::new();
         for batch in batches.iter().filter(|batch| !batch.header().is_control()) {
             let mut records = Records::of(batch).expect("the batch is as it was sent");
@@ -189,7 +238,11 @@ impl Transactions {
                 };
                 let is_it = |it: &Write| it.partition == *partition && record.key == Some(&[it.key]);
                 let Some(number) = number.filter(|&number| self.writes.get(number).is_some_and(is_it)) else {
-                    broken!(AbortedRead, "broker {broker} serves offset {} of {partition}, which nobody committed", record.offset)
+                    broken!(
+                        AbortedRead,
+                        "broker {broker} serves offset {} of {partition}, which nobody committed",
+                        record.offset
+                    )
                 };
                 served.extend((record.offset >= from).then_some((record.offset, number)));
             }
@@ -213,8 +266,14 @@ impl Transactions {
         }
         for (key, numbers) in latest {
             let has = table.get(&key);
-            if !numbers.iter().any(|number| has.map_or(self.writes[*number].is_tombstone, |has| has == number)) {
-                broken!(Atomicity, "key {key} of {partition} has record {has:?} on broker {broker}, and not {numbers:?}");
+            if !numbers
+                .iter()
+                .any(|number| has.map_or(self.writes[*number].is_tombstone, |has| has == number))
+            {
+                broken!(
+                    Atomicity,
+                    "key {key} of {partition} has record {has:?} on broker {broker}, and not {numbers:?}"
+                );
             }
         }
     }
@@ -224,7 +283,8 @@ impl World {
     /// For a whole cluster in which the partition is stable up to `end`. It reads each replica as a power cut would leave it.
     pub fn audit_transactions(&mut self, partition: &TopicPartition, end: Offset) {
         let id = self.id_of(partition).expect("nobody deletes an output");
-        let replicas = Vec::from_iter(self.checks.order.newest.partition(id).iter().flat_map(|it| it.brokers()));
+        let replicas =
+            Vec::from_iter(self.checks.order.newest.partition(id).iter().flat_map(|it| it.brokers()));
         for broker in replicas {
             let device = self.machine(broker).device(Drive::Logs);
             if device.rotten {
@@ -236,14 +296,21 @@ impl World {
             store.commit(id, end);
             let (start, stable) = store.log(id).map_or((0, 0), |log| (log.start(), log.last_stable()));
             if stable < end {
-                broken!(StuckReaders, "{partition} is stable up to {end}, but only up to {stable} on broker {broker}");
+                broken!(
+                    StuckReaders,
+                    "{partition} is stable up to {end}, but only up to {stable} on broker {broker}"
+                );
             }
-            let aborted = AbortedBatches::of(store.log(id).iter().flat_map(|log| log.aborted_within(start..end)));
+            let aborted =
+                AbortedBatches::of(store.log(id).iter().flat_map(|log| log.aborted_within(start..end)));
             let (mut position, mut held) = (start, Vec::new());
             while position < end {
                 let batches = read(&mut store, &disk, id, position, end).unwrap_or_default();
                 let Some(last) = batches.last() else {
-                    broken!(Durability, "broker {broker} is in sync, but its disk lacks offset {position} of {partition}")
+                    broken!(
+                        Durability,
+                        "broker {broker} is in sync, but its disk lacks offset {position} of {partition}"
+                    )
                 };
                 position = last.header().end_offset();
                 held.extend(batches.into_iter().filter(|batch| !aborted.contains(batch.header())));

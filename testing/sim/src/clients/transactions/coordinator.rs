@@ -52,8 +52,11 @@ impl Coordinator {
             debug!("{key:?} of {} at b{broker}: {:?}", self.find.key, answer.as_ref().map(|_| ()));
             match answer {
                 Err(Trouble::Lost(_)) | Err(Trouble::Refused(ResponseError::NotCoordinator)) => {}
-                Err(Trouble::Refused(error)) if error.is_retriable() || error == ResponseError::ConcurrentTransactions => {
-                    self.connection = Some(connection).filter(|_| error != ResponseError::CoordinatorNotAvailable);
+                Err(Trouble::Refused(error))
+                    if error.is_retriable() || error == ResponseError::ConcurrentTransactions =>
+                {
+                    self.connection =
+                        Some(connection).filter(|_| error != ResponseError::CoordinatorNotAvailable);
                 }
                 Err(Trouble::Refused(error)) => {
                     self.connection = Some(connection);
@@ -84,7 +87,12 @@ impl Coordinator {
 
 impl Sim {
     /// Half of the time the socket stays open, as behind a proxy.
-    pub(super) fn send_late<R: Request + 'static>(&self, mut connection: Connection, request: R, version: i16) {
+    pub(super) fn send_late<R: Request + 'static>(
+        &self,
+        mut connection: Connection,
+        request: R,
+        version: i16,
+    ) {
         let (delay, is_closed) = self.roll(|dice| (dice.span(ms(1), secs(5)), dice.chance(0.5)));
         if is_closed {
             connection.give_up();
@@ -92,7 +100,11 @@ impl Sim {
         self.world().tally.add("transactions: requests that come late", 1);
         self.spawn(async move |sim| {
             sim.sleep(delay).await;
-            debug!("a late {:?} goes to b{}", ApiKey::try_from(R::KEY).expect("it is Kafka's"), connection.broker);
+            debug!(
+                "a late {:?} goes to b{}",
+                ApiKey::try_from(R::KEY).expect("it is Kafka's"),
+                connection.broker
+            );
             connection.send(&request, version);
             sim.sleep(delay).await;
         });

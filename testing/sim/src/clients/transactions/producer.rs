@@ -121,7 +121,12 @@ impl TransactionalProducer {
         let read = answer.metadata.and_then(|it| it.parse().ok()).map(|id| (id, answer.committed_offset));
         debug!("{} is at {read:?}", self.name);
         let checks = &mut self.sim.world().checks;
-        if read.is_none() && checks.transactions.first_offset_sent_ms(&self.name).is_some_and(|sent_ms| checks.ledger.may_forget_commit(input, sent_ms)) {
+        if read.is_none()
+            && checks
+                .transactions
+                .first_offset_sent_ms(&self.name)
+                .is_some_and(|sent_ms| checks.ledger.may_forget_commit(input, sent_ms))
+        {
             return Err(());
         }
         checks.transactions.read_offset(&self.name, read, known.map(|it| it.offset));
@@ -140,7 +145,9 @@ impl TransactionalProducer {
         if self.flow == Flow::Explicit && self.added.insert(partition.clone()) {
             self.add_partition(partition).await.map_err(Trouble::Refused)?;
         }
-        let mut unacknowledged = VecDeque::from_iter(keys.iter().map(|&(key, is_tombstone)| self.request_for(partition, key, is_tombstone)));
+        let mut unacknowledged = VecDeque::from_iter(
+            keys.iter().map(|&(key, is_tombstone)| self.request_for(partition, key, is_tombstone)),
+        );
         let (sim, until) = (self.sim.clone(), self.sim.now() + DELIVERY_TIMEOUT);
         while !unacknowledged.is_empty() {
             let attempt = self.attempt(partition, &mut unacknowledged);
@@ -151,7 +158,9 @@ impl TransactionalProducer {
                     self.routes.get_mut(partition).into_iter().for_each(|route| route.failed(None));
                     match failure {
                         None => return Err(Lost::TimedOut.into()),
-                        Some(Err(Trouble::Refused(error))) if !error.is_retriable() => return Err(Trouble::Refused(error)),
+                        Some(Err(Trouble::Refused(error))) if !error.is_retriable() => {
+                            return Err(Trouble::Refused(error));
+                        }
                         Some(_) => {}
                     }
                 }
@@ -162,7 +171,8 @@ impl TransactionalProducer {
 
     async fn add_partition(&mut self, partition: &TopicPartition) -> Result<(), ResponseError> {
         let request = of(|it: &mut AddPartitionsToTxnRequest| {
-            (it.v3_and_below_producer_id, it.v3_and_below_producer_epoch) = (self.me().id.into(), self.me().epoch);
+            (it.v3_and_below_producer_id, it.v3_and_below_producer_epoch) =
+                (self.me().id.into(), self.me().epoch);
             it.v3_and_below_transactional_id = self.id();
             let topic = add(&mut it.v3_and_below_topics);
             (topic.name, topic.partitions) = (partition.topic_name(), vec![partition.index]);
@@ -174,15 +184,22 @@ impl TransactionalProducer {
     }
 
     /// With the record's number.
-    fn request_for(&mut self, partition: &TopicPartition, key: u8, is_tombstone: bool) -> (usize, ProduceRequest) {
-        let number = self.sim.world().checks.transactions.write(self.transaction, partition, key, is_tombstone);
+    fn request_for(
+        &mut self,
+        partition: &TopicPartition,
+        key: u8,
+        is_tombstone: bool,
+    ) -> (usize, ProduceRequest) {
+        let number =
+            self.sim.world().checks.transactions.write(self.transaction, partition, key, is_tombstone);
         let mut value = number.to_le_bytes().to_vec();
         value.resize(self.record_bytes.max(value.len()), key);
         let mut builder = BatchBuilder::default();
         builder.push(self.sim.world().unix_ms(), Some(&[key]), (!is_tombstone).then_some(&value));
         let ProducerEpoch { id: producer, epoch } = self.me();
         let next = self.sequences.entry(partition.clone()).or_default();
-        let mut batch = builder.finish(Codec::None, Some(Sequence { producer, epoch, first: *next, last: *next }));
+        let mut batch =
+            builder.finish(Codec::None, Some(Sequence { producer, epoch, first: *next, last: *next }));
         *next += 1;
         batch.set_transactional();
         let request = of(|it: &mut ProduceRequest| {
@@ -195,7 +212,11 @@ impl TransactionalProducer {
         (number, request)
     }
 
-    async fn attempt(&mut self, partition: &TopicPartition, unacknowledged: &mut VecDeque<(usize, ProduceRequest)>) -> Result<(), Trouble> {
+    async fn attempt(
+        &mut self,
+        partition: &TopicPartition,
+        unacknowledged: &mut VecDeque<(usize, ProduceRequest)>,
+    ) -> Result<(), Trouble> {
         let (sim, version) = (&self.sim, if self.flow == Flow::Implicit { 12 } else { 11 });
         let route = self.routes.entry(partition.clone()).or_insert_with(|| Route::new(sim, partition));
         route.staleness = self.coordinator.lateness;
@@ -211,7 +232,10 @@ impl TransactionalProducer {
             let answer = connection.receive::<ProduceRequest>(self.coordinator.timeout).await?;
             let answer = &answer.responses[0].partition_responses[0];
             outcome(answer.error_code)?;
-            debug!("record {number} of transaction {} is at {} of {partition}", self.transaction, answer.base_offset);
+            debug!(
+                "record {number} of transaction {} is at {} of {partition}",
+                self.transaction, answer.base_offset
+            );
             sim.world().checks.transactions.place(number, answer.base_offset);
             unacknowledged.pop_front();
         }
@@ -220,7 +244,12 @@ impl TransactionalProducer {
     }
 
     /// The transaction has taken so many inputs after that position. Returns the next.
-    pub async fn send_offset(&mut self, input: &TopicPartition, after: Position, inputs: Offset) -> Result<Position, ResponseError> {
+    pub async fn send_offset(
+        &mut self,
+        input: &TopicPartition,
+        after: Position,
+        inputs: Offset,
+    ) -> Result<Position, ResponseError> {
         let (me, group) = (self.me(), GroupId(text(&self.name)));
         let (offset, sent_ms) = (after.map_or(0, |(_, offset)| offset) + inputs, self.sim.world().unix_ms());
         let progress = Progress { group: self.name.clone(), after: after.map(|(id, _)| id), offset, sent_ms };
@@ -255,12 +284,21 @@ impl TransactionalProducer {
         match outcome {
             Ok(()) => {
                 world.checks.transactions.committed(id, || "its commit is acknowledged".into());
-                world.tally.add(if self.flow == Flow::Implicit { "transactions: commits of KIP-890" } else { "transactions: commits of the older flow" }, 1);
+                world.tally.add(
+                    if self.flow == Flow::Implicit {
+                        "transactions: commits of KIP-890"
+                    } else {
+                        "transactions: commits of the older flow"
+                    },
+                    1,
+                );
                 world.give_cue(Cue::WriteAcknowledged);
             }
             // An earlier attempt may have committed it, and a successor's transactions have taken its place on record since.
             Err(_) if self.coordinator.attempts > 1 => {}
-            Err(error) => world.checks.transactions.aborted(id, || format!("its commit is refused with {error:?}")),
+            Err(error) => {
+                world.checks.transactions.aborted(id, || format!("its commit is refused with {error:?}"))
+            }
         }
         outcome
     }

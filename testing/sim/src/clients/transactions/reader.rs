@@ -68,7 +68,9 @@ impl CommittedReader {
         });
         loop {
             match self.route.connection().await.call(&request, 7, secs(1)).await {
-                Ok(answer) if answer.topics[0].partitions[0].error_code == 0 => return answer.topics[0].partitions[0].offset,
+                Ok(answer) if answer.topics[0].partitions[0].error_code == 0 => {
+                    return answer.topics[0].partitions[0].offset;
+                }
                 _ => self.route.failed(None),
             }
         }
@@ -78,10 +80,12 @@ impl CommittedReader {
         let (partition, from) = (&self.partition, self.position);
         let rack = self.preferred.as_ref().map(|it| self.sim.rack_name(it.broker)).unwrap_or_default();
         let request = of(|it: &mut FetchRequest| {
-            (it.isolation_level, it.max_wait_ms, it.min_bytes, it.rack_id) = (READ_COMMITTED, 500, 1, text(&rack));
+            (it.isolation_level, it.max_wait_ms, it.min_bytes, it.rack_id) =
+                (READ_COMMITTED, 500, 1, text(&rack));
             add(&mut it.topics).topic = partition.topic_name();
             let asked = add(&mut it.topics[0].partitions);
-            (asked.partition, asked.fetch_offset, asked.partition_max_bytes) = (partition.index, from, self.max_bytes);
+            (asked.partition, asked.fetch_offset, asked.partition_max_bytes) =
+                (partition.index, from, self.max_bytes);
         });
         let connection = match &mut self.preferred {
             Some(preferred) => preferred,
@@ -95,7 +99,8 @@ impl CommittedReader {
             self.preferred = Some(self.sim.connect(BrokerId(answer.preferred_read_replica.0)));
         }
         let mut bytes = answer.records.clone().unwrap_or_default();
-        let next = || (!bytes.is_empty()).then(|| Batch::split_from(&mut bytes).expect("no damage is served"));
+        let next =
+            || (!bytes.is_empty()).then(|| Batch::split_from(&mut bytes).expect("no damage is served"));
         let batches = Vec::from_iter(std::iter::from_fn(next));
         let world = &mut *self.sim.world();
         self.position = world.checks.transactions.read(broker, partition, from, &batches);
