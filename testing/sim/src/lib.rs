@@ -35,9 +35,10 @@ mod tasks;
 mod trace;
 mod world;
 
+pub use chaos::has_transactions;
 pub use clients::{
-    Bookmark, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
-    Subscriber, TopicPartition, Trouble, Way,
+    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Junk, Lost, Member, NewTopic,
+    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};

@@ -40,3 +40,4 @@ mod transactions;
 mod transcripts;
 mod up;
 mod upgrade;
+mod watching;
