@@ -30,6 +30,7 @@ mod quotas;
 mod request;
 mod security;
 mod table;
+mod topic_meter;
 mod topics;
 mod transactions;
 

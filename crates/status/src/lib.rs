@@ -11,6 +11,7 @@ mod object_store;
 mod question;
 mod sample;
 mod status;
+mod topic_loads;
 mod traffic;
 
 pub use census::{Counts, TopicSummary};
@@ -20,4 +21,5 @@ pub use object_store::ObjectStore;
 pub use question::{Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
+pub use topic_loads::{TopicLoad, TopicLoads, TopicTraffic};
 pub use traffic::{Meter, Second, Traffic, Waits};

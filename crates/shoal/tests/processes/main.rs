@@ -43,3 +43,4 @@ mod transactions;
 mod transcripts;
 mod up;
 mod upgrade;
+mod watching;
