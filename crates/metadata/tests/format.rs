@@ -13,7 +13,8 @@ use shoal_base::{
 use shoal_metadata::{
     Acl, Author, BrokerHealth, BrokerState, Budget, ClockState, Delta, ElectionHistory, Endpoint, EntityName,
     Event, FloatingIp, Floor, Image, NameHold, Operation, Partition, QuotaEntity, Record, Refusals,
-    Registration, ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
+    Registration, ResourceKind, Rule, SetAside, Settings, Skip, StoreTrouble, SubjectId, TierChange,
+    TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -126,6 +127,7 @@ fn one_of_each_kind() -> Vec<Record> {
             broker,
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
         ),
+        Record::Tiering(TierChange::TroubleReported(broker, Some(StoreTrouble::Away("late".into()))).into()),
     ]
 }
 
@@ -185,6 +187,7 @@ fn records_and_images_keep_their_bytes() {
         kind 42: 53619dd2
         kind 43: bfb8d345
         kind 44: 73d29f0a
+        kind 45: b15613dc
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);

@@ -63,7 +63,12 @@ fn writes_go_on_while_the_store_is_away_and_nothing_is_trimmed() {
         assert_eq!((it.offset_at(EARLIEST).0, it.offset_at(EARLIEST_LOCAL).0), (0, offsets.start));
         let newest = format!("-C -t {TOPIC} -q -e -o {}", offsets.start);
         assert_eq!(
-            it.cluster.folder.start(&format!("{weather:?}"), &mut kcat(&it.cluster, &newest)).succeeds().lines().count(),
+            it.cluster
+                .folder
+                .start(&format!("{weather:?}"), &mut kcat(&it.cluster, &newest))
+                .succeeds()
+                .lines()
+                .count(),
             1_000
         );
         it.await_alarm("shoal_cluster_object_store_failing");

@@ -78,7 +78,7 @@ def all_are_taken_and_told():
         create(f"t{number}", config).result()
         found = described("topic", f"t{number}")[name]
         assert (found.value, found.source) == (value, FROM_TOPIC), found
-    assert "no tiered storage" in str(create("tiered", "local.retention.ms=1000").exception())
+    assert "need remote.storage.enable=true" in str(create("tiered", "local.retention.ms=1000").exception())
     assert "a topic has retention.ms" in str(create("mixed-up", "log.retention.hours=1").exception())
 
     create("typed", " Cleanup.Policy = Compact , DELETE\r\n", "message.timestamp.type=logappendtime").result()
