@@ -31,7 +31,7 @@ use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
-pub use shoal_replication::{LARGEST_FRAME, LinkId};
+pub use shoal_replication::{Inquiry, LARGEST_FRAME, LinkId};
 pub use shoal_status::{Load, Traffic};
 pub use shoal_storage as storage;
 

@@ -36,6 +36,7 @@ mod trace;
 mod world;
 
 pub use chaos::has_transactions;
+pub use check::Cleanup;
 pub use clients::{
     Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Junk, Lost, Member, NewTopic,
     Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way,

@@ -290,7 +290,12 @@ impl Leader {
         self.followers.get_mut(broker)
     }
 
-    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+    /// Retention spares what committed reads have yet to reach, except on a full disk: a marker needs room too.
+    pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
+        if !cx.disk_full && !self.followers.iter().any(|follower| follower.is_full) {
+            mark!("replication: retention waits for a transaction", if cx.log(self.id).last_stable() < expired.start);
+            expired.start = expired.start.min(cx.log(self.id).last_stable());
+        }
         self.deletion.add(expired);
         self.watch(cx);
     }

@@ -70,6 +70,8 @@ impl Store {
                 // The follower that would skip them may be between two sessions just now.
                 wait(expiry.uncommitted_before.map(|_| Duration::ZERO));
                 wait(more_tombstones_in);
+                // What waits for a transaction goes as soon as a disk is full.
+                wait((log.last_stable() < start).then_some(Duration::ZERO));
             }
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => wait(time_left),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
-use crate::{Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs};
+use crate::{Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs};
 
 const LONGEST_TRANSACTION: Duration = secs(20);
 const KEYS: u64 = 6;
@@ -41,10 +41,14 @@ struct Application {
 impl Billing {
     pub async fn begin(sim: &Sim) -> Self {
         let dice = &mut sim.dice();
+        sim.world().late_share = dice.pick(&[0.0, 0.05, 0.3]);
+        if dice.chance(0.3) {
+            sim.configure_cluster(&[("transactional.id.expiration.ms", dice.scale(1000, 4000).to_string())]).await;
+        }
         let mut outputs = Vec::new();
-        for (name, chance) in [("kept", 1.0), ("table", 0.6), ("brief", 0.4)] {
+        for (name, cleanup, chance) in [("kept", Cleanup::None, 1.0), ("table", Cleanup::Compact, 0.6), ("brief", Cleanup::Delete, 0.4)] {
             if dice.chance(chance) {
-                outputs.extend(create_output(sim, dice, name).await);
+                outputs.extend(create_output(sim, dice, name, cleanup).await);
             }
         }
         let (outputs, has_offsets) = (Rc::<[_]>::from(outputs), dice.chance(0.6));
@@ -117,29 +121,26 @@ impl Billing {
     }
 }
 
-/// The ledger does not follow it, since it has records that were never written, as far as readers know.
-async fn create_output(sim: &Sim, dice: &mut Dice, name: &str) -> Vec<TopicPartition> {
+async fn create_output(sim: &Sim, dice: &mut Dice, name: &str, cleanup: Cleanup) -> Vec<TopicPartition> {
     let mut config: Vec<(_, String)> = keeping_all(&[("min.compaction.lag.ms", "0")]);
     config.push(("segment.bytes", dice.scale(1024, 16_384).to_string()));
     let mut set = |name, value: String| {
         config.retain(|(other, _)| *other != name);
         config.push((name, value));
     };
-    match name {
-        "table" => {
+    match cleanup {
+        Cleanup::Compact => {
             set("cleanup.policy", "compact".into());
             set("segment.ms", dice.scale(100, 2000).to_string());
             set("delete.retention.ms", dice.scale(50, 4000).to_string());
         }
-        "brief" => set("retention.bytes", dice.scale(200, 4000).to_string()),
-        _ => {}
+        Cleanup::Delete => set("retention.bytes", dice.scale(200, 4000).to_string()),
+        Cleanup::None => {}
     }
     let copies = sim.brokers().len().min(3) as i16;
     let topic = NewTopic { name: name.into(), partitions: dice.between(1, 2) as i32, copies, config };
     let partitions = sim.create_topic(&topic).await;
-    let checks = &mut sim.world().checks;
-    checks.ledger.close(name);
-    partitions.iter().for_each(|partition| checks.transactions.add_output(partition, name == "table"));
+    partitions.iter().for_each(|partition| sim.dedicate_to_transactions(partition, cleanup));
     partitions
 }
 
@@ -226,16 +227,20 @@ impl Run {
         self.producer.init().await.expect("nothing fences a new producer");
         self.since = self.sim.now();
         self.application.fenced_before.update(|before| before.max(asked));
-        let mut position = match &self.application.input {
-            Some(input) => self.producer.position(input).await.map_err(|()| End::ForGood)?,
-            None => None,
-        };
+        let mut position = self.position().await?;
         loop {
             self.step().await?;
             position = self.transact(position).await?;
             if self.dice.chance(0.7) {
                 self.sim.sleep(self.dice.up_to(self.application.pace)).await;
             }
+        }
+    }
+
+    async fn position(&mut self) -> Result<Position, End> {
+        match &self.application.input {
+            Some(input) => self.producer.position(input).await.map_err(|()| End::ForGood),
+            None => Ok(None),
         }
     }
 
@@ -271,7 +276,13 @@ impl Run {
         // In the older flow, only a new epoch stops a write that has failed from landing in the next transaction.
         let is_aborted = (is_whole || self.dice.chance(0.7)) && self.producer.abort().await.is_ok();
         if !is_aborted || !is_whole && self.flow == Flow::Explicit {
+            let id = self.producer.me().id;
             self.producer.init().await.map_err(|_| End::Fenced)?;
+            // Its transactional id may have expired. It then begins anew, as any other run would.
+            if self.producer.me().id != id {
+                self.since = self.sim.now();
+                return self.position().await;
+            }
         }
         Ok(position)
     }

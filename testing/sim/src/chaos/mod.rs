@@ -95,7 +95,12 @@ fn draw_setup(seed: u64) -> Setup {
 fn draw_thresholds(dice: &mut Dice) -> Lowered {
     let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
     // No log of a seed is long enough for a transfer otherwise.
-    let share_of = |name| if name == "replication: bytes of a range" { 0.75 } else { share };
+    let share_of = |name| match name {
+        "replication: bytes of a range" => 0.75,
+        // Only what the control planes carry can be made late.
+        "replication: bytes on a link that a message about a transaction follows" => 0.6,
+        _ => share,
+    };
     let lower = |name| dice.chance(share_of(name)).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
     thresholds::all().into_iter().filter_map(lower).collect()
 }

@@ -38,6 +38,7 @@ pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
+pub use transactions::Cleanup;
 pub(crate) use transactions::{Progress, TransactionId};
 
 use self::addresses::Admissions;
@@ -68,6 +69,8 @@ pub(crate) struct Checks {
     /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
     pub has_reverted: bool,
     pub has_taken_over: bool,
+    /// Some disk has had a limit, so retention may have passed an open transaction.
+    pub may_have_filled: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
@@ -95,6 +98,7 @@ impl Checks {
             ever_forgetful: BTreeSet::new(),
             has_reverted: false,
             has_taken_over: false,
+            may_have_filled: false,
             may_have_lost: false,
             is_unattended: false,
             said_gone: BTreeSet::new(),

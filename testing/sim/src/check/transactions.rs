@@ -57,16 +57,22 @@ struct Write {
     offset: Option<Offset>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cleanup {
+    None,
+    Compact,
+    Delete,
+}
+
 struct Output {
-    is_compacted: bool,
+    cleanup: Cleanup,
     /// The writes whose offsets are known.
     placed: BTreeMap<Offset, usize>,
 }
 
 impl Transactions {
-    pub fn add_output(&mut self, partition: &TopicPartition, is_compacted: bool) {
-        self.outputs.insert(partition.clone(), Output { is_compacted, ..Output::default() });
+    pub fn add_output(&mut self, partition: &TopicPartition, cleanup: Cleanup) {
+        self.outputs.insert(partition.clone(), Output { cleanup, placed: BTreeMap::new() });
     }
 
     pub fn begin(&mut self) -> TransactionId {
@@ -181,18 +187,6 @@ impl Transactions {
         }
     }
 
-    /// The last stable offset is this high, so no transaction before it can still be committed by a request that is yet to be sent.
-    pub fn read_last_stable(&mut self, broker: BrokerId, partition: &TopicPartition, last_stable: Offset) {
-        let earlier = self.outputs[partition].placed.range(..last_stable).rev().take(16);
-        for id in Vec::from_iter(earlier.map(|(_, &number)| self.writes[number].transaction)) {
-            if let Outcome::Open = self.all[id].outcome {
-                self.aborted(id, || {
-                    format!("broker {broker} says that {partition} is stable up to {last_stable}")
-                });
-            }
-        }
-    }
-
     /// Takes what `read_committed` gave from this offset on, and returns the next offset to read.
     pub fn read(
         &mut self,
@@ -214,7 +208,7 @@ impl Transactions {
         for (offset, id) in
             Vec::from_iter(passed.map(|(&offset, &number)| (offset, self.writes[number].transaction)))
         {
-            if !self.outputs[partition].is_compacted {
+            if self.outputs[partition].cleanup != Cleanup::Compact {
                 self.aborted(id, || format!("broker {broker} passes over offset {offset} of {partition}"));
             }
         }
@@ -280,6 +274,19 @@ impl Transactions {
 }
 
 impl World {
+    /// No transaction before it can still be committed by a request that is yet to be sent.
+    pub fn check_last_stable(&mut self, broker: BrokerId, partition: &TopicPartition, last_stable: Offset) {
+        let (transactions, may_have_filled) = (&mut self.checks.transactions, self.checks.may_have_filled);
+        let output = &transactions.outputs[partition];
+        let earlier = output.placed.range(..last_stable).rev().take(16);
+        let earlier = earlier.filter(|_| !(output.cleanup == Cleanup::Delete && may_have_filled));
+        for id in Vec::from_iter(earlier.map(|(_, &number)| transactions.writes[number].transaction)) {
+            if let Outcome::Open = transactions.all[id].outcome {
+                transactions.aborted(id, || format!("broker {broker} says that {partition} is stable up to {last_stable}"));
+            }
+        }
+    }
+
     /// For a whole cluster in which the partition is stable up to `end`. It reads each replica as a power cut would leave it.
     pub fn audit_transactions(&mut self, partition: &TopicPartition, end: Offset) {
         let id = self.id_of(partition).expect("nobody deletes an output");
@@ -317,7 +324,7 @@ impl World {
             }
             let transactions = &mut self.checks.transactions;
             transactions.read(broker, partition, start, &held);
-            if transactions.outputs[partition].is_compacted {
+            if transactions.outputs[partition].cleanup == Cleanup::Compact {
                 transactions.check_table(broker, partition, &held);
             }
             self.tally.add("transactions: replicas checked", 1);

@@ -5,6 +5,7 @@ mod agenda;
 mod clients;
 mod clock;
 mod drives;
+mod late_messages;
 mod machine;
 mod network;
 mod operator;
@@ -117,6 +118,7 @@ enum Event {
     DialTimeout(Socket),
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
+    LateMessage(BrokerId, Box<(shoal_base::Sender, shoal_base::TransactionMessage)>),
     Init,
     Inspect,
 }
@@ -131,6 +133,8 @@ pub(crate) struct World {
     pub network: Network,
     pub streams: Streams,
     pub addresses: Addresses,
+    /// Of the messages about transactions. It is no fault, so healing does not end it.
+    pub late_share: f64,
     pub checks: Checks,
     pub tally: Tally,
     pub awaited: Vec<(Cue, TaskId)>,
@@ -154,6 +158,7 @@ impl World {
             network: Network::new(setup.brokers),
             streams: Streams::default(),
             addresses: Addresses::new(setup.brokers),
+            late_share: 0.0,
             checks: Checks::new(setup.brokers),
             tally: Tally::default(),
             awaited: Vec::new(),
@@ -212,6 +217,7 @@ impl World {
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
+                Event::LateMessage(to, late) => self.deliver_late(to, *late),
                 Event::AddressJob(step) => self.advance_address_job(step),
                 Event::Init => self.run_init(),
                 Event::Inspect => {

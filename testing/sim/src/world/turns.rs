@@ -229,6 +229,9 @@ impl World {
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
                         (FromData::Admin(_, admin, _), _) => note_command(admin),
+                        (FromData::Inquiry(to, shoal_node::Inquiry::OfTransactions(messages)), _) => {
+                            self.delay_some(broker, to.id, messages)
+                        }
                         (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
                             process.clients.scheduler.report(load)

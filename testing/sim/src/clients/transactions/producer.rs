@@ -83,7 +83,7 @@ impl TransactionalProducer {
         TransactionalId(text(&self.name))
     }
 
-    fn me(&self) -> ProducerEpoch {
+    pub fn me(&self) -> ProducerEpoch {
         self.me.unwrap_or(ProducerEpoch { id: -1, epoch: -1 })
     }
 

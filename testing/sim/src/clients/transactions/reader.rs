@@ -9,7 +9,7 @@ use crate::clients::routing::Route;
 use crate::clients::samples::{add, of};
 use crate::clients::{Connection, outcome, text};
 use crate::promise::broken;
-use crate::{Sim, TopicPartition, Trouble, secs};
+use crate::{Cleanup, Sim, TopicPartition, Trouble, secs};
 
 const READ_UNCOMMITTED: i8 = 0;
 const READ_COMMITTED: i8 = 1;
@@ -27,6 +27,13 @@ pub struct CommittedReader {
 }
 
 impl Sim {
+    /// The partition is for transactions. The ledger stops following its topic, in which readers do not get all that was written.
+    pub fn dedicate_to_transactions(&self, partition: &TopicPartition, cleanup: Cleanup) {
+        let checks = &mut self.world().checks;
+        checks.ledger.close(&partition.topic);
+        checks.transactions.add_output(partition, cleanup);
+    }
+
     pub fn committed_reader(&self, partition: &TopicPartition) -> CommittedReader {
         let (sim, partition, route) = (self.clone(), partition.clone(), Route::new(self, partition));
         CommittedReader { position: 0, max_bytes: 1 << 20, sim, partition, route, preferred: None }
@@ -52,7 +59,7 @@ impl CommittedReader {
     pub async fn last_stable(&mut self) -> Offset {
         let last_stable = self.list_offset(LATEST, READ_COMMITTED).await;
         let broker = self.route.connection().await.broker;
-        self.sim.world().checks.transactions.read_last_stable(broker, &self.partition, last_stable);
+        self.sim.world().check_last_stable(broker, &self.partition, last_stable);
         last_stable
     }
 
@@ -111,7 +118,7 @@ impl CommittedReader {
                 broken!(AbortedRead, "broker {broker} serves {partition} beyond its last stable offset");
             }
         }
-        world.checks.transactions.read_last_stable(broker, partition, answer.last_stable_offset);
+        world.check_last_stable(broker, partition, answer.last_stable_offset);
         Ok(())
     }
 }
