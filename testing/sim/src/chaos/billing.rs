@@ -7,6 +7,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shoal_metadata::Topic;
+
 use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
@@ -76,8 +78,8 @@ impl Billing {
             sim.spawn(async move |sim| read(&sim, &partition).await)
         };
         let mut others = Vec::from_iter(outputs.iter().map(read));
-        let moved = outputs.clone();
-        others.extend(dice.chance(0.5).then(|| sim.spawn(async move |sim| reassign(&sim, &moved).await)));
+        let first = applications[0].clone();
+        others.extend(dice.chance(0.6).then(|| sim.spawn(async move |sim| reassign(&sim, &first).await)));
         sim.sleep(dice.up_to(secs(2))).await;
         Self { sim: sim.clone(), applications, outputs, others }
     }
@@ -169,13 +171,29 @@ async fn read_to_the_end(sim: &Sim, partition: &TopicPartition) -> i64 {
 }
 
 /// New replicas must learn of the transactions from what retention and compaction have left.
-async fn reassign(sim: &Sim, outputs: &[TopicPartition]) {
+async fn reassign(sim: &Sim, Application { name, outputs, .. }: &Application) {
     let dice = &mut sim.dice();
     loop {
-        sim.sleep(dice.span(ms(500), secs(8))).await;
+        sim.sleep(dice.span(ms(200), secs(4))).await;
+        if dice.chance(0.5) {
+            move_a_coordinator(sim, name).await;
+            continue;
+        }
         let copies = dice.pick(&[2, 3, 3]);
         _ = sim.reassign(&dice.pick(outputs), Some(&dice.several(copies, sim.brokers()))).await;
     }
+}
+
+async fn move_a_coordinator(sim: &Sim, name: &str) {
+    let (image, brokers) = (sim.image(), sim.brokers());
+    let (topic, home) = match sim.roll(|dice| dice.chance(0.7)) {
+        true => (Topic::OF_TRANSACTIONS, shoal_transactions::home_of(&image, name)),
+        false => (Topic::OF_GROUPS, shoal_groups::home_of(&image, name)),
+    };
+    let Some(home) = home else { return };
+    let partition = TopicPartition { topic: topic.into(), index: home.index as i32 };
+    _ = sim.reassign(&partition, Some(&sim.roll(|dice| dice.several(3, brokers)))).await;
+    _ = sim.elect_preferred_leaders().await;
 }
 
 impl Application {
@@ -254,6 +272,7 @@ impl Run {
             let keys = Vec::from_iter(
                 (0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))),
             );
+            self.producer.delivery_timeout = if self.dice.chance(self.application.lateness / 2.0) { self.dice.span(ms(1), ms(50)) } else { secs(6) };
             is_whole = is_whole && self.producer.write(&partition, &keys).await.is_ok();
             self.step().await?;
         }
@@ -293,6 +312,10 @@ impl Run {
         }
         if self.dice.chance(self.application.frailty) {
             self.sim.world().tally.add("transactions: applications that crash", 1);
+            if self.dice.chance(0.5) {
+                let name = self.application.name.clone();
+                self.sim.spawn(async move |sim| move_a_coordinator(&sim, &name).await);
+            }
             return Err(End::Crashed);
         }
         if self.dice.chance(self.application.frailty) {

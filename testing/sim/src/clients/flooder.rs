@@ -180,7 +180,7 @@ impl Flood {
             (_, ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate) => {}
             (Tenant::Strangers, _) => broken!(Rights, "broker {broker} has answered a stranger's {key:?}"),
             // These need no right, or have no field for an error.
-            (_, ApiKey::DescribeCluster | ApiKey::ListGroups) => {}
+            (_, ApiKey::DescribeCluster | ApiKey::ListGroups | ApiKey::ListTransactions) => {}
             (_, ApiKey::DescribeLogDirs) if version < 3 => {}
             (Tenant::User(user), _) if user == USER_WITHOUT_RIGHTS => {
                 let mut answer = Reading { bytes, version, text: String::new() };

@@ -22,9 +22,6 @@ use crate::clients::{outcome, text};
 use crate::world::Cue;
 use crate::{Lost, Sim, TopicPartition, Trouble, secs};
 
-/// Then a write has failed, though it may yet take effect.
-const DELIVERY_TIMEOUT: Duration = secs(6);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
     /// The producer adds partitions, and keeps its epoch.
@@ -38,6 +35,8 @@ pub type Position = Option<(TransactionId, Offset)>;
 
 pub struct TransactionalProducer {
     pub transaction_timeout: Duration,
+    /// Then a write has failed, though it may yet take effect.
+    pub delivery_timeout: Duration,
     pub record_bytes: usize,
     sim: Sim,
     name: Rc<str>,
@@ -56,6 +55,7 @@ impl Sim {
         let (routes, sequences, added) = Default::default();
         TransactionalProducer {
             transaction_timeout: secs(10),
+            delivery_timeout: secs(60),
             record_bytes: 16,
             sim: self.clone(),
             name: name.into(),
@@ -148,7 +148,7 @@ impl TransactionalProducer {
         let mut unacknowledged = VecDeque::from_iter(
             keys.iter().map(|&(key, is_tombstone)| self.request_for(partition, key, is_tombstone)),
         );
-        let (sim, until) = (self.sim.clone(), self.sim.now() + DELIVERY_TIMEOUT);
+        let (sim, until) = (self.sim.clone(), self.sim.now() + self.delivery_timeout);
         while !unacknowledged.is_empty() {
             let attempt = self.attempt(partition, &mut unacknowledged);
             match sim.timeout(until.saturating_sub(sim.now()), attempt).await {
