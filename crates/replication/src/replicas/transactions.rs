@@ -9,16 +9,19 @@ use super::Replicas;
 use crate::message::Message;
 
 /// A producer or a reader waits for each of these messages, so none goes behind more than this.
-const MOST_AHEAD: Threshold<u64> = threshold!("replication: bytes on a link that a message about a transaction follows", 4 << 20, 1);
+const MOST_AHEAD: Threshold<u64> =
+    threshold!("replication: bytes on a link that a message about a transaction follows", 4 << 20, 1);
 
 impl Replicas {
     /// Nothing may be sent before the cluster's version has transactions.
     pub fn send_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
         self.set_time(now);
-        
+
         if to == self.cx.me.id {
             self.transaction_messages.push_back((to, message));
-        } else if let Some(peer) = self.cx.links.peer(to).filter(|peer| peer.link.as_ref().is_some_and(|link| link.sent - link.credited < MOST_AHEAD.get())) {
+        } else if let Some(peer) = self.cx.links.peer(to).filter(|peer| {
+            peer.link.as_ref().is_some_and(|link| link.sent - link.credited < MOST_AHEAD.get())
+        }) {
             peer.send(&Message::Transaction(Box::new(message)));
         } else if let Some(broker) = self.cx.image.broker(to) {
             mark!("replication: the control planes carry a message about a transaction");

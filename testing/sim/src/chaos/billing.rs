@@ -12,7 +12,9 @@ use shoal_metadata::Topic;
 use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
-use crate::{Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs};
+use crate::{
+    Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs,
+};
 
 const LONGEST_TRANSACTION: Duration = secs(20);
 const KEYS: u64 = 6;
@@ -45,10 +47,13 @@ impl Billing {
         let dice = &mut sim.dice();
         sim.world().late_share = dice.pick(&[0.0, 0.05, 0.3]);
         if dice.chance(0.3) {
-            sim.configure_cluster(&[("transactional.id.expiration.ms", dice.scale(1000, 4000).to_string())]).await;
+            sim.configure_cluster(&[("transactional.id.expiration.ms", dice.scale(1000, 4000).to_string())])
+                .await;
         }
         let mut outputs = Vec::new();
-        for (name, cleanup, chance) in [("kept", Cleanup::None, 1.0), ("table", Cleanup::Compact, 0.6), ("brief", Cleanup::Delete, 0.4)] {
+        for (name, cleanup, chance) in
+            [("kept", Cleanup::None, 1.0), ("table", Cleanup::Compact, 0.6), ("brief", Cleanup::Delete, 0.4)]
+        {
             if dice.chance(chance) {
                 outputs.extend(create_output(sim, dice, name, cleanup).await);
             }
@@ -272,7 +277,11 @@ impl Run {
             let keys = Vec::from_iter(
                 (0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))),
             );
-            self.producer.delivery_timeout = if self.dice.chance(self.application.lateness / 2.0) { self.dice.span(ms(1), ms(50)) } else { secs(6) };
+            self.producer.delivery_timeout = if self.dice.chance(self.application.lateness / 2.0) {
+                self.dice.span(ms(1), ms(50))
+            } else {
+                secs(6)
+            };
             is_whole = is_whole && self.producer.write(&partition, &keys).await.is_ok();
             self.step().await?;
         }

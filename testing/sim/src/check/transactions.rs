@@ -282,7 +282,9 @@ impl World {
         let earlier = earlier.filter(|_| !(output.cleanup == Cleanup::Delete && may_have_filled));
         for id in Vec::from_iter(earlier.map(|(_, &number)| transactions.writes[number].transaction)) {
             if let Outcome::Open = transactions.all[id].outcome {
-                transactions.aborted(id, || format!("broker {broker} says that {partition} is stable up to {last_stable}"));
+                transactions.aborted(id, || {
+                    format!("broker {broker} says that {partition} is stable up to {last_stable}")
+                });
             }
         }
     }

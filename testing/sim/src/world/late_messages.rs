@@ -8,8 +8,15 @@ use crate::{ms, secs};
 
 impl World {
     /// Leaves those that go on time.
-    pub(super) fn delay_some(&mut self, from: BrokerId, to: BrokerId, messages: &mut Vec<TransactionMessage>) {
-        let Some(from) = self.process(from).and_then(|it| it.data.replicas().own_registration()) else { return };
+    pub(super) fn delay_some(
+        &mut self,
+        from: BrokerId,
+        to: BrokerId,
+        messages: &mut Vec<TransactionMessage>,
+    ) {
+        let Some(from) = self.process(from).and_then(|it| it.data.replicas().own_registration()) else {
+            return;
+        };
         let from = from.registration.sender();
         messages.retain(|message| {
             if !self.dice.chance(self.late_share) {
