@@ -5,6 +5,7 @@ mod agenda;
 mod clients;
 mod clock;
 mod drives;
+mod late_messages;
 mod machine;
 mod network;
 mod object_store;
@@ -123,6 +124,7 @@ enum Event {
     DialTimeout(Socket),
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
+    LateMessage(BrokerId, Box<(shoal_base::Sender, shoal_base::TransactionMessage)>),
     /// For that start of the broker.
     ObjectStore(BrokerId, u64, Box<object_store::Step>),
     Init,
@@ -139,6 +141,8 @@ pub(crate) struct World {
     pub network: Network,
     pub streams: Streams,
     pub addresses: Addresses,
+    /// Of the messages about transactions. It is no fault, so healing does not end it.
+    pub late_share: f64,
     pub bucket: Bucket,
     pub checks: Checks,
     pub tally: Tally,
@@ -163,6 +167,7 @@ impl World {
             network: Network::new(setup.brokers),
             streams: Streams::default(),
             addresses: Addresses::new(setup.brokers),
+            late_share: 0.0,
             bucket: Bucket::default(),
             checks: Checks::new(setup.brokers),
             tally: Tally::default(),
@@ -222,6 +227,7 @@ impl World {
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
+                Event::LateMessage(to, late) => self.deliver_late(to, *late),
                 Event::AddressJob(step) => self.advance_address_job(step),
                 Event::ObjectStore(broker, start, step) => self.take_step_at_store(broker, start, *step),
                 Event::Init => self.run_init(),
