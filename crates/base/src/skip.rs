@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchHeader, LeaderEpoch, Offset};
+use crate::{Batch, BatchHeader, LeaderEpoch, NewBatch, Offset};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skip {
@@ -17,6 +17,13 @@ pub struct Skip {
 }
 
 impl Skip {
+    /// Puts a batch without records in the place of each that was given up.
+    pub fn hide<'a>(skips: &[Self], batches: impl IntoIterator<Item = &'a mut Batch>) {
+        for batch in batches.into_iter().filter(|it| skips.iter().any(|skip| skip.hides(it.header()))) {
+            *batch = NewBatch::empty().place(batch.header().end_offset() - 1, batch.header().leader_epoch());
+        }
+    }
+
     pub fn covers(&self, other: &Self) -> bool {
         [self.offsets.start, other.offsets.start, other.offsets.end, self.offsets.end].is_sorted()
             && self.epochs.contains(other.epochs.start())

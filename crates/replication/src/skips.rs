@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use shoal_base::{Batch, NewBatch, Offset, PartitionId};
+use shoal_base::{Batch, Offset, PartitionId};
 use shoal_metadata::Skip;
 
 use crate::context::{Asked, Context};
@@ -77,9 +77,6 @@ impl Context {
 
     /// To be done to whatever is read for a client.
     pub fn hide_skipped<'a>(&self, id: PartitionId, batches: impl IntoIterator<Item = &'a mut Batch>) {
-        let skips = self.image.skips(id);
-        for batch in batches.into_iter().filter(|it| skips.iter().any(|skip| skip.hides(it.header()))) {
-            *batch = NewBatch::empty().place(batch.header().end_offset() - 1, batch.header().leader_epoch());
-        }
+        Skip::hide(self.image.skips(id), batches);
     }
 }

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use shoal_base::{Batches, ClusterTime, Moment, Now, Offset, PartitionId, Threshold, mark, threshold};
+use shoal_base::{Batches, ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, mark, threshold};
 use shoal_metadata::{Image, Tier, TopicConfig};
 use shoal_storage::{Log, Lookup, Pick, Query, Reader, Store, Vintage};
 
@@ -260,9 +260,11 @@ impl Gathering {
         let (skips, known) = (image.skips(self.id), self.pieces.len());
         match skips.is_empty() {
             true => self.pieces.extend(found),
-            false => found.into_iter().for_each(|it| {
-                it.hide(|header| skips.iter().any(|skip| skip.hides(header)), &mut self.pieces)
-            }),
+            false => {
+                let mut batches = Vec::from_iter(found.into_iter().flat_map(Batches::split));
+                Skip::hide(skips, &mut batches);
+                self.pieces.extend(batches.into_iter().map(Batches::from));
+            }
         }
         for header in self.pieces[known..].iter().flat_map(Batches::headers) {
             self.bytes += header.size() as u64;
