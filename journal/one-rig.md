@@ -2,8 +2,8 @@
 
 ## The problem
 
-The audit, the cases, the storm, the runs at scale and the yardstick grew apart. Between them they had three readers of an answer, five readers of
-Metadata, eight ways to wait for a frame, three SCRAM logins, four builders of a batch, two routers, three tunnels, five ways to make a disk, two shims for the clock, five
+The audit, the cases, the storm, the runs at scale and the yardstick grew apart. Between them they had three readers of an answer, four readers of
+Metadata, eight ways to wait for a frame, three SCRAM logins, four builders of a batch, two routers, three tunnels, five ways to make a disk, two shims for the clock, four
 command lines of a broker and nine globs for its memos. A new flag or a new kind of memo had to be found in each.
 
 ## What was chosen
@@ -18,7 +18,7 @@ command lines of a broker and nine globs for its memos. A new flag or a new kind
 | An installed package | No. A fresh clone and a bare machine would need one more step. |
 | A link in each folder | Chosen. |
 
-The move took 732 lines out of the five tools, and the package has 993, with types and at 120 columns. So it saves few lines: the gain is one place to change.
+The move took 732 lines out of the five tools, and the package has 993, with types and at 120 columns. So it saves no lines: the gain is one place to change.
 
 ## What differs
 

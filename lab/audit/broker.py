@@ -1,12 +1,14 @@
 """One host's broker, with the faults of its process and its disk. Several may be in force at once."""
 
 import os
+import random
 import shutil
 import signal
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
 
+import store
 from record import RACKS
 from shoal_rig import broker, shell
 from shoal_rig.client import HTTP_PORT
@@ -22,14 +24,17 @@ class Broker(broker.Broker):
         self.disk.make("4G", "-m0", "-N20000", *FORMAT_AT_ONCE)
         self.harm.compile(run.scratch)
         self.harm.set()
-        self.environment |= self.harm.environment()
+        self.environment |= self.harm.environment() | (store.environment(run.store) if run.store else {})
+        self.binaries = [run.upgrade_from or run.shoal]  # from which each start takes one by chance
 
     def command(self):
         run, rack = self.run, f"rack{self.node % RACKS}"
-        return broker.command(run.shoal, self.node, rack, self.host, self.data, run.hosts[:3], http=f"{self.host}:{HTTP_PORT}")
+        flags = {"object_store": store.URL} if run.store and self.binary == run.shoal else {}
+        return broker.command(self.binary, self.node, rack, self.host, self.data, run.hosts[:3], http=f"{self.host}:{HTTP_PORT}", **flags)
 
     def start(self):
-        self.recorder.note("start", broker=self.node)
+        self.binary = random.choice(self.binaries)
+        self.recorder.note("start", broker=self.node, is_old=self.binary != self.run.shoal)
         super().start()
 
     def revive(self):

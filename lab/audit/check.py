@@ -7,7 +7,7 @@ from pathlib import Path
 from statistics import median
 
 from history import History
-from promises import compaction, flood, followers, health, leaders, records, retention, timing
+from promises import compaction, exactly_once, flood, followers, health, leaders, records, retention, tiering, timing, upgrade
 
 CHECKS = [
     ("1", records.acknowledged_writes_stay),
@@ -58,6 +58,8 @@ CHECKS = [
     ("run", timing.each_kind_of_request_succeeds),
     ("run", timing.the_run_was_whole),
 ]
+# What a run may add. Each has checks that any run can judge, checks that need a long one, and a description.
+FEATURES = {"transactions": exactly_once, "tiering": tiering, "upgrade": upgrade}
 NEED_FIVE_BROKERS = [timing.dead_leaders_are_replaced_within_15_s, timing.a_lone_replica_serves_reads]
 # What a short run judges: that no record or commit is lost and no answer is wrong. Any minute of faults gives these their cases.
 SHORT = [
@@ -69,6 +71,15 @@ SHORT = [
     records.committed_offsets_stay, records.the_group_skips_nothing, timing.brokers_do_not_die_by_themselves,
     followers.followers_deny_no_record, followers.a_consumer_in_a_rack_misses_nothing,
 ]
+
+
+def features_of(history):
+    return {name: module for name, module in FEATURES.items() if history.run.get(name)}
+
+
+def checks_of(history, short=False):
+    checks = [(promise, check) for promise, check in CHECKS if not short or check in SHORT]
+    return checks + [(name[:4], check) for name, it in features_of(history).items() for check in it.SHORT + it.LONG * (not short)]
 
 
 def tally(things):
@@ -91,6 +102,8 @@ def describe(history):
           f"of {sum(len(note['writes']) for note in history.notes['keyed writes'])}")
     print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'fetch', 'commit', 'committed', 'create'))}")
     print(f"{len(history.views)} views; consumers' errors: {tally(note['error'] for note in history.notes['reader error']) or 'none'}")
+    for feature in features_of(history).values():
+        print(feature.describe(history))
     print(f"longest wait where 15 s are promised: {waits[-1][0]:.1f} s, from {history.when(waits[-1][1])}")
     print(f"load average: median {median(loads):.0f}, most {max(loads):.0f}; "
           f"a 1 s sleep was at most {max(note['late'] for note in history.notes['machine']):.2f} s late\n")
@@ -110,12 +123,10 @@ def main():
     gc.disable()
     history, verdicts = History(Path(sys.argv[1])), []
     describe(history)
-    for promise, check in CHECKS:
-        if sys.argv[2:] == ["--short"] and check not in SHORT:
-            continue
+    for promise, check in checks_of(history, short=sys.argv[2:] == ["--short"]):
         verdict, violations = judge(history, check)
         times = f" {len(violations)} times" if violations else ""
-        print(f"{promise:>4}  {check.__name__.replace('_', ' '):<40}{history.cases[check.__name__]:>9} cases  {verdict}{times}")
+        print(f"{promise:>4}  {check.__name__.replace('_', ' '):<42}{history.cases[check.__name__]:>9} cases  {verdict}{times}")
         for violation in violations[:: max(1, len(violations) // 6)]:
             print(f"        {violation}")
         verdicts.append(verdict)

@@ -3,7 +3,8 @@
 import sys
 from pathlib import Path
 
-from check import CHECKS
+import feature_lies
+from check import checks_of
 from history import History
 from record import TOPIC
 
@@ -175,7 +176,7 @@ def no_consumer_deadlocks(history):
 
 
 def the_run_was_whole(history):
-    history.notes["finished"].pop()
+    history.notes["finished"] = [note for note in history.notes["finished"] if note["client"] != "final"]
 
 
 def a_lone_leader_acknowledges_nothing(history):
@@ -234,12 +235,12 @@ def it_leaves_a_failed_follower(history):
 
 def main():
     missed = 0
-    for _, check in CHECKS:
+    for _, check in checks_of(History(Path(sys.argv[1]))):
         history = History(Path(sys.argv[1]))
         before = set(check(history))
-        globals()[check.__name__](history)
+        (globals() | vars(feature_lies))[check.__name__](history)
         caught = bool(set(check(history)) - before)
-        print(f"{check.__name__.replace('_', ' '):<40}{'caught its lie' if caught else 'MISSED its lie'}")
+        print(f"{check.__name__.replace('_', ' '):<42}{'caught its lie' if caught else 'MISSED its lie'}")
         missed += not caught
     sys.exit(missed)
 

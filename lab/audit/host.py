@@ -37,6 +37,9 @@ class Host:
                 hold(broker.outage(signal.SIGKILL if fault.kind == "crash" else signal.SIGTERM))
                 if dice.random() < 0.5:
                     broker.back_up()
+            case "upgrade":
+                broker.binaries = [self.run.shoal]
+                hold(broker.outage(signal.SIGTERM))
             case "power":
                 wire_out = ExitStack()
                 wire_out.enter_context(network.dropping(everyone, everyone))
@@ -122,7 +125,8 @@ class Host:
 
     def follow_schedule(self):
         with ThreadPoolExecutor(8) as pool:
-            for aimed_at, faults in schedule.rounds(self.run.seed, self.run.start, self.run.seconds, self.run.lone_every):
+            rounds = schedule.rounds(self.run.seed, self.run.start, self.run.seconds, self.run.lone_every)
+            for aimed_at, faults in schedule.with_upgrade(rounds, self.run) if self.run.upgrade_from else rounds:
                 sleep_until(aimed_at)
                 views, work = self.views(), []
                 view = next(filter(None, views), {"controller": -1, "partitions": {}})
@@ -156,9 +160,10 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     host.broker.start()
     if host.run.id == 0:
-        found(host.run.shoal, host.run.hosts[:3])
+        found(host.broker.binary, host.run.hosts[:3])
+    host.broker.binaries = list({host.broker.binary, host.run.shoal})
     threading.Thread(target=host.follow_schedule, daemon=True).start()
-    while time.time() < host.run.end + 300 and not stopped.is_set():
+    while time.time() < host.run.end + 600 and not stopped.is_set():
         host.note_busiest_thread()
         host.broker.revive()
     host.broker.end(signal.SIGKILL)

@@ -8,6 +8,7 @@ from multiprocessing import Process
 from pathlib import Path
 
 import clients
+import features
 import keyed
 import options
 import wire
@@ -48,9 +49,11 @@ def main():
     parser.add_argument("--flood", type=int, default=40_000, help="records a second of the heavy load, between its surges")
     parser.add_argument("--large-every", type=int, default=5000, help="one record in so many has 70 KB")
     parser.add_argument("--jars", required=True, help="a class path with kafka-clients and slf4j-api")
+    parser.add_argument("--shoal", help="the new binary, if there is an upgrade")
     run = options.parse(parser)
     recorder = Recorder(run.out, "run")
-    recorder.note("run", brokers=len(run.hosts), start=run.start, end=run.end)
+    recorder.note("run", brokers=len(run.hosts), start=run.start, end=run.end,
+                  transactions=run.transactions, tiering=bool(run.store), upgrade=bool(run.upgrade_from))
     sleep_until(run.start - 8)
     create_topic(run, TOPIC, PARTITIONS)
     create_topic(run, KEYED, KEYED_PARTITIONS, {"cleanup.policy": "compact", "segment.bytes": 1 << 20})
@@ -64,6 +67,7 @@ def main():
     jobs += [Process(target=work, args=(run,)) for work in (keyed.write, flood)]
     jobs += [Process(target=write, args=(run, writer)) for writer in ("java", "noretry")]
     jobs += [Process(target=lambda: Probes(run).all())]
+    jobs += [Process(target=features.use, args=(run,))] * bool(run.transactions or run.store or run.upgrade_from)
     for job in jobs:
         job.start()
     while any(job.is_alive() for job in jobs) and time.time() < run.end + 90:
@@ -74,6 +78,7 @@ def main():
         job.kill()
     clients.read_everything(run)
     keyed.read(run)
+    features.read_everything(run)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from shoal_rig.shell import PRIVATE
 
 HERE = Path(__file__).parent
 ROUTER, CLIENTS = Router("10.98.0.254"), "10.98.0.100"
+STORE = "10.98.0.101"
 
 
 def start_on(name, address, program, *words):
@@ -32,6 +33,10 @@ def main():
     parser.add_argument("--flood", type=int, default=40_000)
     parser.add_argument("--large-every", type=int, default=5000)
     parser.add_argument("--short", action="store_true", help="judge only what a run of a minute can show")
+    parser.add_argument("--transactions", action="store_true", help="add transactions of both flows")
+    parser.add_argument("--tiering", action="store_true", help="add an object store with faults of its own, and tiered topics")
+    parser.add_argument("--s3-server", default="target/s3-server/versitygw")
+    parser.add_argument("--upgrade-from", metavar="OLD-SHOAL", help="begin with this binary, and upgrade amid the faults")
     run, for_hosts = parser.parse_known_args()
     if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
         os.execvp("unshare", [*PRIVATE, sys.executable, *sys.argv])
@@ -41,11 +46,16 @@ def main():
     print(f"seed {run.seed}", flush=True)
     addresses = [f"10.98.0.{number + 1}" for number in range(run.brokers)]
     shared = ["--out", run.out, "--hosts", ",".join(addresses), "--start", int(time.time()) + 15, "--seconds", run.seconds]
+    shared += ["--transactions"] * run.transactions + ["--store", STORE] * run.tiering
+    shared += ["--upgrade-from", run.upgrade_from] if run.upgrade_from else []
     hosts = [start_on(f"host{number}", address, "host.py", *shared, "--id", number, "--seed", run.seed, "--shoal", run.shoal,
                       "--clients", CLIENTS, "--scratch", run.out / "disks" / str(number), *for_hosts)
              for number, address in enumerate(addresses)]
+    if run.tiering:
+        hosts.append(start_on("store", STORE, "store.py", *shared, "--seed", run.seed, "--s3-server", run.s3_server,
+                              "--scratch", run.out / "disks/store"))
     start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--flood", run.flood,
-             "--large-every", run.large_every, "--jars", run.jars).wait()
+             "--large-every", run.large_every, "--jars", run.jars, "--shoal", run.shoal).wait()
     for host in hosts:
         host.terminate()
     for host in hosts:

@@ -14,6 +14,9 @@ def parser(description):
     options.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="brokers' addresses, by id")
     options.add_argument("--start", type=int, required=True, help="when load and faults begin, in Unix time")
     options.add_argument("--seconds", type=int, required=True, help="how long the faults go on")
+    options.add_argument("--transactions", action="store_true", help="add transactions of both flows, and their checks")
+    options.add_argument("--store", help="the address where store.py runs, which adds tiered topics and their checks")
+    options.add_argument("--upgrade-from", metavar="OLD-SHOAL", help="the binary that founds the cluster, and is replaced amid the faults")
     return options
 
 
@@ -21,5 +24,6 @@ def parse(options):
     run = options.parse_args()
     run.out.mkdir(parents=True, exist_ok=True)
     run.end = run.start + run.seconds + CALM_END
+    run.upgraded = run.start + run.seconds / 4  # Until then a broker may go back to the old binary.
     run.bootstrap = ",".join(f"{host}:{CLIENT_PORT}" for host in run.hosts)
     return run

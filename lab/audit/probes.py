@@ -7,8 +7,9 @@ import time
 from contextlib import suppress
 
 import aging
+import cold
 import wire
-from record import PARTITIONS, RACKS, TOPIC, Recorder, name_of
+from record import LEDGER, LEDGER_LOGS, PARTITIONS, RACKS, TOPIC, Recorder, name_of
 from shoal_rig.shell import sleep_until
 
 
@@ -78,6 +79,12 @@ class Probes:
                 rack = f"rack{broker % RACKS}"
                 self.ask("rack fetch", broker, wire.fetch_in_rack, TOPIC, partition, offset, rack, partition=partition, wanted=offset)
 
+    def measure_stability(self, broker):
+        for _ in self.until_the_end(0.4):
+            for partition, log in enumerate(LEDGER_LOGS):
+                if self.views.get(broker, {}).get("partitions", {}).get(log, [-1])[0] == broker:
+                    self.ask("stable", broker, wire.stable_offset, LEDGER, partition, log=log)
+
     def with_coordinator(self, group):
         """Whichever broker some broker names, so a stale coordinator is asked too."""
         for _ in self.until_the_end(0.3):
@@ -106,6 +113,9 @@ class Probes:
         jobs = [*itertools.product([self.watch, self.watch_readiness], brokers), (self.create, 1), (self.create, 2)]
         jobs += itertools.product([self.write, self.measure, self.read_at_follower], brokers, range(PARTITIONS))
         jobs += itertools.product([self.commit, self.read_commits], [f"group{number}" for number in range(6)])
+        jobs += itertools.product([self.measure_stability] * self.run.transactions, brokers)
         for work, *arguments in jobs:
             threading.Thread(target=work, args=arguments).start()
         aging.start(self)
+        if self.run.store:
+            cold.Questions(self).start()

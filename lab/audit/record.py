@@ -10,6 +10,13 @@ KEYED, KEYED_PARTITIONS = "keyed", 3
 FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps
 AGING, AGING_PARTITIONS = [f"aging{number}" for number in range(8)], 6  # the topics whose retention keeps changing
 SHORT_RETENTION, TURN = 10, 5  # seconds: what each of them keeps during its turn, and how long that lasts
+LEDGER, BALANCES = "ledger", "balances"  # the topics of transactions, of which the second is compacted
+LEDGER_LOGS, BALANCE_LOGS = [f"{LEDGER}/{number}" for number in range(6)], [f"{BALANCES}/{number}" for number in range(2)]
+BILLERS, BILLED_PARTITIONS = ["billed-java", "billed-librdkafka"], 3  # each a group that copies the ledger, and its output
+TRANSACTION_TIMEOUT = 6  # seconds
+KEPT, TRIMMED, SIZED, REBORN = "cold-kept", "cold-trimmed", "cold-sized", "cold-reborn"  # the tiered topics, by what deletes from them
+COLD_PARTITIONS, COLD_RECORD_BYTES, SIZED_BYTES = 2, 2000, 1 << 20
+COLD_LOGS = [f"{topic}/{number}" for topic in (KEPT, TRIMMED, SIZED) for number in range(COLD_PARTITIONS)]
 
 
 class Recorder:

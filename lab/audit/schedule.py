@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from record import AGING, AGING_PARTITIONS, PARTITIONS, RACKS, TURN
 
@@ -15,6 +15,7 @@ STALL, TWO_DEAD = ("pause", "leader", 0, 2), [("crash", "first replica", 0, 20),
 LONE = [[CUT_OFF], [LONG_FULL, ("crash", "controller's rack", 8, 6)], [SLOW],  # in turn, each after a long rest
         [LONG_FULL, ("power", "all", 10, 2)], [CUT_OFF], [FULL]]
 OPENING = [[STALL], [SLOW], TWO_DEAD]  # Their checks need a cluster that is well, which is sure only at the start.
+UPGRADE_STEP = 5  # seconds between the restarts of an upgrade
 LONE_SECONDS, REST = 65, 17  # the most that a lone round takes with its rests, and the rest before it
 
 
@@ -97,3 +98,13 @@ def rounds(seed, start, seconds, lone_every):
             fault.lasts = min(fault.lasts, start + seconds - fault.at)
         yield at, faults
         at = max(fault.at + fault.lasts for fault in faults) + dice.choice([1, 4, 6, 8, 17])
+
+
+def with_upgrade(rounds, run):
+    """The same rounds, but that a rolling restart into the new binary takes the place of those that it would meet."""
+    began, ended = run.upgraded, run.upgraded + UPGRADE_STEP * len(run.hosts)
+    rounds = list(rounds)
+    before = [(at, [replace(it, lasts=min(it.lasts, began - 3 - it.at)) for it in faults]) for at, faults in rounds
+              if all(it.at < began - 4 for it in faults)]
+    steps = [(at := began + UPGRADE_STEP * broker, [Fault("upgrade", "broker", broker, at + 1.5, 0.1, broker)]) for broker in range(len(run.hosts))]
+    return before + steps + [(at, faults) for at, faults in rounds if at > ended]

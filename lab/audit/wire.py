@@ -4,10 +4,12 @@ import http.client
 import struct
 from contextlib import closing
 
+from record import name_of
 from shoal_rig import client, codec
 from shoal_rig.client import HTTP_PORT
-from shoal_rig.codec import about, array, blob, pack, string
+from shoal_rig.codec import about, array, blob, compact_string, pack, string
 
+UNKNOWN_TOPIC, TOPIC_ALREADY_EXISTS = 3, 36
 PATIENCE = 10  # seconds: twice what a refusal may take
 
 
@@ -56,6 +58,23 @@ def earliest_offset(host, topic, partition):
     return list_offset(host, topic, partition, -2)
 
 
+def stable_offset(host, topic, partition):
+    answer = call(host, 2, 2, pack("ib", -1, 1) + about(topic, pack("q", -1), partition))
+    _, (error, _, offset) = answer.take("i"), answer.partition("hqq")
+    return error, offset
+
+
+def earliest_local_offset(host, topic, partition):
+    body = pack("xibb", -1, 0, 2) + compact_string(topic) + pack("biiq3x", 2, partition, -1, -4)
+    return call(host, 2, 8, body).take(f"{len(topic) + 12}xh8xq")
+
+
+def delete_records(host, topic, partition, offset):
+    answer = call(host, 21, 0, about(topic, pack("q", offset), partition) + pack("i", 5000))
+    _, (start, error) = answer.take("i"), answer.partition("qh")
+    return error, start
+
+
 def fetch(host, topic, partition, offset):
     """The error, and the offset of the last record in the first batch."""
     body = pack("iiiib", -1, 0, 0, 1, 0) + about(topic, pack("qi", offset, 1), partition)
@@ -65,12 +84,25 @@ def fetch(host, topic, partition, offset):
     return error, sum(answer.take("q15xi")) if size > 0 else None
 
 
-def fetch_in_rack(host, topic, partition, offset, rack):
-    """As `fetch`, by a consumer in this rack. Without records, it gives the last offset by the high watermark, if it is told one."""
-    body = pack("iiiibii", -1, 0, 0, 1, 0, 0, -1) + about(topic, pack("iqqi", -1, offset, -1, 1), partition) + array([]) + string(rack)
-    answer = call(host, 1, 11, body)
+def ask_in_rack(host, topic, partition, offset, rack, most_bytes, wait_ms=0):
+    """The error, the high watermark, the size of the records, and the answer, which goes on with them."""
+    wanted = about(topic, pack("iqqi", -1, offset, -1, most_bytes), partition)
+    answer = call(host, 1, 11, pack("iiiibii", -1, wait_ms, min(wait_ms, 1), most_bytes, 0, 0, -1) + wanted + array([]) + string(rack))
     answer.take("ihi")
     error, end, _, _, _, _, size = answer.partition("hqqqiii")
+    return error, end, size, answer
+
+
+def read(host, topic, partition, offset, rack):
+    """The error, and a few records from that offset on, each as [offset, name, leader epoch]."""
+    error, _, _, answer = ask_in_rack(host, topic, partition, offset, rack, 20_000, wait_ms=500)
+    records = [[it.offset, name_of(it.value), batch.epoch] for batch in answer.batches() for it in batch.records]
+    return error, [record for record in records if record[0] >= offset][:12]
+
+
+def fetch_in_rack(host, topic, partition, offset, rack):
+    """As `fetch`, by a consumer in this rack. Without records, it gives the last offset by the high watermark, if it is told one."""
+    error, end, size, answer = ask_in_rack(host, topic, partition, offset, rack, 1)
     return error, sum(answer.take("q15xi")) if size > 0 else end - 1 if end >= 0 else None
 
 
@@ -79,6 +111,12 @@ def create_topic(host, topic, partitions, settings=None):
     configs = array([string(name) + string(str(value)) for name, value in settings.items()])
     body = pack("i", 1) + string(topic) + pack("ihi", partitions, 3, 0) + configs + pack("i?", 5000, False)
     answer = call(host, 19, 2, body)
+    answer.take("ii"), answer.string()
+    return answer.take("h"), None
+
+
+def delete_topic(host, topic):
+    answer = call(host, 20, 1, array([string(topic)]) + pack("i", 5000))
     answer.take("ii"), answer.string()
     return answer.take("h"), None
 

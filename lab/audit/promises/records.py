@@ -8,7 +8,7 @@ from history import PROMISED, SKEW
 from record import PARTITIONS, TOPIC
 
 IDEMPOTENT = ("idempotent", "java")
-WITHOUT_PROCESS = ("crash", "stop", "power", "empty", "old", "rot")
+WITHOUT_PROCESS = ("crash", "stop", "upgrade", "power", "empty", "old", "rot")
 GROUP_LAG = 120  # seconds: several rounds of faults
 
 

@@ -1,0 +1,20 @@
+# follower-that-leads-strands-consumers
+
+**Status:** open. **Kind:** B.
+
+**What is left:** A librdkafka consumer (2.16.2) with `client.rack` can stop reading a partition, with no error, when the follower that it reads from becomes the leader, as after any restart. It goes on at the next change of leader. Nothing is lost. The case `follower-that-leads-strands-consumers` is expected to fail.
+
+**Met:** in one fault.
+
+**Found by:** an independent check, in the audit (seed 510004).
+
+**How it showed.** The consumer that names its rack got nothing from one partition for the last 128 s of a run. In the case, one restart of a broker leaves 31 of 576 pairs of consumer and partition silent. Without the rack none is.
+
+**The cause** is a race in the client, which its own log shows:
+
+1. The follower has become the leader, and answers FENCED_LEADER_EPOCH, with itself as the hint of the current leader.
+2. The client begins to move the partition back to the leader that it knew.
+3. Within a millisecond it reads the hint. The partition has not yet left that broker, so it takes it for being in the right place, and the move ends at the old leader.
+4. The old leader answers NOT_LEADER_OR_FOLLOWER. The client takes it for a preferred replica, and no metadata moves it.
+
+librdkafka's [pull request 5593](https://github.com/confluentinc/librdkafka/pull/5593) describes steps 3 and 4.
