@@ -2,8 +2,8 @@
 //!
 //! The metadata log names each partition's leader and in-sync set; this crate acts on it. A follower opens
 //! a session with its leader, the two find where their logs agree, and from then on the leader pushes. A
-//! write is acknowledged once every in-sync replica has synced it in the leader's own epoch, and knows that the
-//! leader has. A deposed leader therefore acknowledges nothing: its successor is in that set, and refuses it.
+//! write is acknowledged once every in-sync replica has synced it in the leader's own epoch, and then that it is
+//! committed. A deposed leader therefore acknowledges nothing: its successor is in that set, and refuses it.
 //!
 //! All partitions that two brokers share travel on one link, and a partition with nothing outstanding
 //! costs no timer and no byte. No rule that protects data reads the time. Timers only decide when to stop
@@ -11,9 +11,9 @@
 //!
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
+mod asks;
 mod barrier;
 mod catch_up;
-mod confirming;
 mod context;
 mod damage;
 mod deleted_topics;
@@ -21,35 +21,29 @@ mod expiry;
 mod fingerprints;
 mod follower;
 mod follower_reads;
-mod frames;
-mod inbox;
 mod inquiry;
 mod isolation;
 mod leader;
 mod link;
 mod message;
 mod notice;
-mod owed_compactions;
-mod pair;
 mod peer_health;
-mod read;
 mod replacing;
 mod replicas;
-mod review;
 mod role;
 mod safekeeping;
-mod serve;
 mod skips;
+mod soundness;
 mod strays;
 mod timeouts;
 mod usage;
 mod verification;
 
 pub use barrier::{Arrival, Claim, Passage};
-pub use inquiry::Inquiry;
-pub use link::{LARGEST_FRAME, LinkId};
-pub use notice::{Notice, Output, Refusal, Waiter, Written};
-pub use read::{Isolation, Offsets, Read};
+pub use link::LARGEST_FRAME;
+pub use message::Inquiry;
+pub use notice::{LinkId, Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;
-pub use serve::Leading;
+pub use replicas::read::{Isolation, Offsets, Read};
+pub use replicas::serve::Leading;
 pub use shoal_storage::{Pick, Reader};

@@ -3,98 +3,21 @@
 //! One run wrote all records of a [reign](shoal_storage::Reign), so two logs agree up to any offset at which they have the
 //! same. That fails only if its machine was reverted to a snapshot with its memory, and wrote the same offsets again. The
 //! second record cannot be committed while an in-sync copy has the first. So the batches above the lower of the two high
-//! watermarks are compared one by one. `testing/model` shows that each rule here is needed.
+//! watermarks are compared one by one. `crates/model` shows that each rule here is needed.
 
-use shoal_base::{BrokerId, Offset, PartitionId, mark};
+use shoal_base::{BrokerId, Offset, mark};
 use shoal_metadata::ReplicaState;
-use shoal_storage::{Fingerprint, Log};
+use shoal_storage::Log;
 
 use super::Leader;
-use super::pairs::{Cut, Shown};
+use super::prefix::{Finding, Matching};
 use crate::context::{AfterSync, Context};
 use crate::fingerprints::Fingerprints;
-use crate::message::{FromLeader, LastWrites, Message, Position, Session};
-
-/// A comparison of batches that is under way. The session carries none meanwhile.
-pub struct Matching {
-    session: Session,
-    theirs: Position,
-    /// Where it began, and how far the logs have been alike since.
-    from: Offset,
-    alike_until: Offset,
-    /// `None` while the follower has yet to answer.
-    shown: Option<Fingerprints>,
-    /// A follower that does not show what it is asked for is not asked again.
-    asked_from: Option<Offset>,
-}
-
-enum Finding {
-    Alike,
-    DifferFrom(Offset),
-    /// We have compacted the batch at this offset away.
-    Unproven(Offset),
-    NotShown,
-    Loading,
-}
-
-impl Matching {
-    fn go_on(&mut self, cx: &mut Context, id: PartitionId, counts: bool) -> Finding {
-        loop {
-            let (log, theirs) = (cx.log(id), self.theirs);
-            let (start, committed) = (log.start().max(theirs.start), log.committed().min(theirs.committed));
-            let next = self.alike_until.max(start);
-            self.alike_until = next;
-            if next >= theirs.end.min(log.end()) {
-                return Finding::Alike;
-            }
-            let Some(shown) = self.shown.as_ref().filter(|it| (it.from..it.until).contains(&next)) else {
-                return Finding::NotShown;
-            };
-            let Some(ours) = Fingerprints::read(cx, id, next) else { return Finding::Loading };
-            let until = ours.until.min(shown.until);
-            self.asked_from = None;
-            let differs = |its: &&Fingerprint| {
-                // What we have compacted is committed, so a follower that counts has confirmed it.
-                let is_unproven = !counts && its.base >= theirs.committed && ours.batches.is_some();
-                ours.first_in(its.base..its.end).map_or(is_unproven, |it| it != **its)
-            };
-            let mut compared = shown.batches.iter().flatten().filter(|it| next < it.end && it.base < until);
-            match compared.find(differs) {
-                // Each was committed without the other, and they may have parted anywhere before.
-                Some(first) if first.base < committed && start < self.from => {
-                    (self.from, self.alike_until) = (0, 0)
-                }
-                Some(first) if ours.first_in(first.base..first.end).is_none() => {
-                    return Finding::Unproven(first.base);
-                }
-                Some(first) => return Finding::DifferFrom(first.base),
-                None => self.alike_until = until,
-            }
-        }
-    }
-}
+use crate::message::{FromLeader, Message, Position, Session};
 
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {
         self.last.is_some_and(|last| !log.has_reign(last, self.end))
-    }
-
-    pub(super) fn shows_to(&self, log: &Log) -> Shown {
-        match self.last_writes {
-            _ if self.has_commit_beyond(log) => Shown::Committed,
-            LastWrites::Within(pair, last) if !log.has_reign(last, pair.end) => Shown::Beyond(pair),
-            LastWrites::Unknown if self.has_parted_from(log) => Shown::Unsure,
-            _ => Shown::Covered,
-        }
-    }
-
-    /// Whether its last leader began a reign amid this log's committed records, as only a reverted machine does.
-    pub(super) fn has_written_over(&self, log: &Log) -> bool {
-        self.last_reign_began < log.committed()
-            && self
-                .last
-                .zip(log.reign_at(log.committed() - 1))
-                .is_some_and(|(its, ours)| ours.epoch < its.epoch)
     }
 
     /// Whether it holds committed records that this log is known never to have had.
@@ -114,10 +37,7 @@ impl Leader {
         session: Session,
         theirs: Position,
     ) {
-        // What that run has committed of our pair, it has committed with our copy.
-        let run = self.follower(with).map(|it| it.incarnation);
-        let paired = self.pair.filter(|it| (it.with, Some(it.run)) == (with, run)).map_or(0, |it| it.end);
-        let committed = cx.log(self.id).committed().max(paired).min(theirs.committed);
+        let committed = cx.log(self.id).committed().min(theirs.committed);
         if let Some(follower) = self.follower(with) {
             // We may have committed without one that is out of sync. Its last committed batch then stands for all before.
             let from = committed.saturating_sub(Offset::from(!follower.counts() && can_both_read(cx, with)));
@@ -169,37 +89,15 @@ impl Leader {
 
     /// Returns `false` while our own batches load.
     pub(super) fn go_on_matching(&mut self, cx: &mut Context, with: BrokerId) -> bool {
-        let (id, inherited_end) = (self.id, self.committed_within.1);
+        let id = self.id;
         let Some(follower) = self.follower(with) else { return true };
         let Some(mut matching) = follower.matching.take_if(|it| it.shown.is_some()) else { return true };
         let (session, theirs) = (matching.session, matching.theirs);
         match matching.go_on(cx, id, follower.counts()) {
-            finding @ (Finding::Alike | Finding::DifferFrom(_) | Finding::Unproven(_))
-                if theirs.has_parted_from(cx.log(id)) =>
-            {
-                let is_rewritten =
-                    |offset| offset < inherited_end && cx.log(id).reign_at(offset) == theirs.last;
-                let rewritten_from = if let Finding::DifferFrom(at) = finding {
-                    Some(at).filter(|&it| is_rewritten(it))
-                } else {
-                    None
-                };
-                if rewritten_from.is_some() {
-                    follower.shown = Shown::Nothing;
-                }
-                self.part_with(cx, with, session, theirs, rewritten_from, false);
-            }
             Finding::Alike => self.begin_session(cx, with, session, theirs),
-            finding @ (Finding::DifferFrom(offset) | Finding::Unproven(offset)) => {
+            Finding::DifferFrom(offset) => {
                 mark!("replication: a follower's batch is not found at the leader");
-                self.part_with(
-                    cx,
-                    with,
-                    session,
-                    theirs,
-                    Some(offset),
-                    matches!(finding, Finding::DifferFrom(_)),
-                );
+                self.part_with(cx, with, session, theirs, Some(offset));
             }
             Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
@@ -224,7 +122,6 @@ impl Leader {
         session: Session,
         theirs: Position,
         differs_from: Option<Offset>,
-        shows_revert: bool,
     ) {
         if self.must_yield(cx, follower, theirs, differs_from) {
             mark!("replication: a leader yields to a follower whose records it lacks");
@@ -235,15 +132,8 @@ impl Leader {
         } else {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
-            let Some(follower) = self.follower(follower) else { return };
-            follower.cut = Some(Box::new(Cut { session, theirs, history, shows_revert, since: cx.now.at }));
-            if let LastWrites::Within(pair, _) = theirs.last_writes
-                && differs_from.is_some_and(|from| from < pair.end)
-            {
-                follower.shown = Shown::Beyond(pair);
-            }
-            self.release_cuts(cx);
-            self.watch(cx);
+            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+            self.note_compared(cx, follower);
         }
     }
 

@@ -1,45 +1,49 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
-//! A write is *committed* once every copy that counts has synced it and knows that we have, and the high watermark then passes
-//! it. Our word follows the batch while the followers sync, so that takes one sync and one round trip. It is *acknowledged* once
-//! each has synced that high watermark too, or at once if all have [waived](crate::pair) that.
+//! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
+//! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
+//! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
+//! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
 
 mod deletion;
-mod feeding;
+pub mod feeding;
+mod followers;
 mod generations;
 mod in_sync;
 mod matching;
-mod pairs;
+mod prefix;
 mod progress;
+mod proposer;
 mod readers;
 mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
 mod uncommitted_tail;
+mod usage;
 mod write_stall;
+mod writes;
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
-use shoal_metadata::{
-    BrokerState, InSyncProposal, Partition, Reach, ReassignmentRole, ReplicaState, TopicConfig,
-};
-use shoal_storage::{Cutoffs, History, Log, Lsn, SequenceCheck};
-use smallvec::SmallVec;
+use shoal_metadata::{Partition, Reach, TopicConfig};
+use shoal_storage::{Cutoffs, History, SequenceCheck};
 
-pub use self::feeding::{BATCH_OVERHEAD, Fed};
+use self::deletion::Deletion;
+use self::followers::Followers;
 use self::progress::{Durability, Feed, Progress};
-use self::retries::Doubted;
+use self::proposer::Proposer;
 use self::settled_start::SettledStart;
-use self::tombstones::OwnPromise;
-use self::write_stall::WriteStall;
-use crate::context::{AfterSync, Asked, Context};
+use self::tombstones::Tombstones;
+use self::usage::UsageCounter;
+use self::writes::Writes;
+use crate::context::{AfterSync, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Waiter, Written};
-use crate::pair::Pair;
-use crate::role::Memory;
-use crate::usage::UsageCounter;
+
+/// The time that an earlier leader has to send what it has gathered for reads that arrived while it led.
+const OUTLIVED_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Leader {
     id: PartitionId,
@@ -48,50 +52,17 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
-    pub pair: Option<Pair>,
-    /// Our own waiver holds once this is synced.
-    waiver: Option<Lsn>,
     elected_at: Moment,
-    /// Of the metadata that `followers` reflect.
-    version: u32,
-    /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
-    /// high watermark, whatever the topic asks for.
-    safe_isr: usize,
-    /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
-    min_isr: usize,
     own: Durability,
-    /// The ends of our log that `own` has yet to reach.
-    unsynced: VecDeque<(Lsn, Offset)>,
-    followers: SmallVec<[Progress; 2]>,
-    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
-    pub acknowledged: Offset,
-    /// In the order of their ends, all above `acknowledged`.
-    waiting: VecDeque<Waiting>,
-    doubted: Vec<Doubted>,
-    /// No later epoch had begun by this round, since a write that was taken then has been committed.
-    pub confirmed_round: u64,
-    /// Stands until the metadata shows a later version, since until then it may still take effect.
-    proposal: Option<Box<InSyncProposal>>,
-    asked: Asked,
-    /// How much of the log is to go. Our own log follows once the followers have been dealt with.
-    expired: Cutoffs,
+    followers: Followers,
+    writes: Writes,
+    proposer: Proposer,
+    deletion: Deletion,
     settled_start: SettledStart,
-    own_promise: OwnPromise,
-    /// Writes have waited too long, and new ones are refused until that changes.
-    stuck: bool,
-    write_stall: WriteStall,
+    tombstones: Tombstones,
     /// It is listed for the next review.
     watched: bool,
     pub usage: UsageCounter,
-}
-
-struct Waiting {
-    end: Offset,
-    waiter: Waiter,
-    written: Written,
-    since: Moment,
-    /// The broker's last round when it was taken.
-    round: u64,
 }
 
 impl Leader {
@@ -100,118 +71,59 @@ impl Leader {
         cx: &mut Context,
         id: PartitionId,
         epoch: LeaderEpoch,
-        Memory { committed_within, pair }: Memory,
+        committed_within: Option<Reach>,
     ) -> Self {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
         cx.store.begin_leading(id);
         cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
         cx.store.stamp(id, epoch);
-        let waiver = cx.note_waiver(id, epoch_start).then(|| cx.store.written());
         cx.store.promise(
             id,
             cx.image.election_history(id).map_or(0, |election_history| election_history.forgotten_promise),
         );
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
-        cx.after_sync(AfterSync::LeaderHolds(id, epoch));
+        cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
         Self {
             id,
             epoch,
             epoch_start,
             committed_within,
-            pair: pair.map(|it| Pair { end: it.end.min(epoch_start), ..it }),
-            waiver,
             elected_at: cx.now.at,
-            version: 0,
-            safe_isr: usize::MAX,
-            min_isr: usize::MAX,
             own: Durability::default(),
-            unsynced: VecDeque::from([(cx.store.written(), epoch_start)]),
-            followers: SmallVec::new(),
-            acknowledged: 0,
-            waiting: VecDeque::new(),
-            doubted: Vec::new(),
-            confirmed_round: 0,
-            proposal: None,
-            asked: Asked::default(),
-            expired: Cutoffs::default(),
+            followers: Followers::new(),
+            writes: Writes::default(),
+            proposer: Proposer::default(),
+            deletion: Deletion::default(),
             settled_start: SettledStart::default(),
-            own_promise: OwnPromise::default(),
-            stuck: false,
-            write_stall: WriteStall::default(),
+            tombstones: Tombstones::default(),
             watched: false,
             usage: UsageCounter::default(),
         }
     }
 
     pub fn handle_metadata(&mut self, cx: &mut Context, partition: &Partition, config: &TopicConfig) {
-        let settled = self.version != partition.version;
-        if settled {
-            (self.version, self.proposal) = (partition.version, None);
-        }
-        if partition.lowest_min_isr() == 1 && self.safe_isr > 1 && cx.log(self.id).end() > 0 && !cx.disk_full
+        let settled = self.proposer.settle(partition.version);
+        if partition.lowest_min_isr() == 1
+            && self.followers.safe_isr > 1
+            && cx.log(self.id).end() > 0
+            && !cx.disk_full
         {
             // What we have so far was written while other disks held it too.
             cx.store.demand_commit_record();
             cx.store.touch(self.id);
         }
-        self.safe_isr = partition.lowest_min_isr();
-        self.min_isr = config.min_in_sync_of(partition);
-
-        let log = cx.log(self.id);
-        let mut before = std::mem::take(&mut self.followers);
-        for replica in partition.replicas.iter().filter(|replica| replica.broker != cx.me.id) {
-            let broker = cx.image.broker(replica.broker);
-            let incarnation = broker.map(|broker| broker.incarnation()).unwrap_or_default();
-            let known =
-                before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
-            let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
-            let known = known.filter(|follower| follower.incarnation == incarnation);
-            let is_full = cx.image.broker_state(replica.broker) == Some(BrokerState::Full);
-            let mut follower = Progress {
-                replica_state: replica.replica_state,
-                live: cx.image.is_live(replica.broker),
-                arriving: replica.reassignment_role == ReassignmentRole::Arriving,
-                joining,
-                ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
-            };
-            let awaited = log.committed() < log.end() || replica.replica_state == ReplicaState::Suspect;
-            if awaited && follower.durability.records.synced < Some(log.end()) {
-                follower.durability.records.owe(log.end(), cx.now.at);
-            }
-            self.followers.push(follower);
-        }
-        self.stuck = false;
+        self.followers.update(cx, self.id, partition, config, settled);
+        self.writes.stuck = false;
         self.review_matching(cx);
-        if self.isr_size() < self.min_isr {
-            self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
-        }
-        self.review_waiver(cx);
-        self.release_cuts(cx);
-        if self.pinned(cx) > cx.log(self.id).committed() {
-            // They are committed as of the pair's epoch.
-            let within = self.committed_within;
-            self.commit(cx, self.pinned(cx));
-            self.committed_within = within;
+        if self.followers.isr_size() < self.followers.min_isr {
+            self.writes.fail(cx, Refusal::TooFewReplicasAfterAppend);
         }
         self.advance(cx);
-        self.tell_high_watermark(cx, Progress::counts);
+        self.tell_high_watermark(cx);
         self.watch(cx);
-    }
-
-    fn review_waiver(&mut self, cx: &mut Context) {
-        if self.waiver.is_some() != cx.waives(self.id) {
-            let committed = cx.log(self.id).committed();
-            self.waiver =
-                cx.note_waiver(self.id, self.epoch_start.max(committed)).then(|| cx.store.written());
-            self.save_commit(cx);
-        }
-    }
-
-    fn has_waived(&self, cx: &Context) -> bool {
-        self.waiver.is_some_and(|lsn| lsn <= cx.store.synced())
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
@@ -247,18 +159,14 @@ impl Leader {
         if self.lacks_replicas() {
             return Err(Refusal::TooFewReplicas);
         }
-        if self.stuck {
+        if self.writes.stuck {
             return Err(Refusal::Overdue);
         }
         self.watch(cx);
         match check {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
-                let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                let written = Written { base_offset, max_timestamp, is_new: false };
-                let (since, round) = (cx.now.at, cx.rounds);
-                self.waiting.insert(place, Waiting { end, waiter, written, since, round });
-                self.acknowledge(cx);
+                self.writes.add_retry(cx, end, waiter, Written { base_offset, max_timestamp, is_new: false });
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
             SequenceCheck::OutOfOrder => {
@@ -278,7 +186,7 @@ impl Leader {
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
-        for follower in &mut self.followers {
+        for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
@@ -295,142 +203,77 @@ impl Leader {
                 }
             }
         }
-        if self.safe_isr == 1 {
+        if self.followers.safe_isr == 1 {
             cx.store.demand_commit_record();
         }
         cx.store.append(cx.now, self.id, batch);
-        self.unsynced.push_back((cx.store.written(), end));
-        // Otherwise the confirmation of a follower comes later.
-        if self.safe_isr == 1 {
-            cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch));
-        }
+        cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
+        self.writes.add(cx, end, waiter, written);
     }
 
-    pub fn handle_synced(&mut self, now: Moment, log: &Log, from: BrokerId, Point { session, end }: Point) {
+    pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
+        let log_end = cx.log(self.id).end();
         if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
             && follower.durability.records.synced <= Some(end)
         {
-            follower.durability.records.reach(end, log.end(), now);
-        }
-    }
-
-    pub fn handle_paired(&mut self, cx: &mut Context, from: BrokerId, point @ Point { session, end }: Point) {
-        self.handle_synced(cx.now.at, cx.log(self.id), from, point);
-        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end)) {
-            follower.durability.paired.reach(end, end, cx.now.at);
+            follower.durability.records.reach(end, log_end, cx.now.at);
             self.advance(cx);
         }
     }
 
-    /// A follower owes its pair only once our own disk has done its part.
-    fn review_progress(&mut self, cx: &mut Context) {
+    pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
+        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
         self.advance(cx);
-        let Some(synced) = self.own.records.synced.filter(|&it| it > cx.log(self.id).committed()) else {
-            return;
-        };
-        for Durability { records, paired, .. } in self.followers.iter_mut().map(|it| &mut it.durability) {
-            if paired.synced < records.synced.min(Some(synced)) {
-                paired.owe(synced, cx.now.at);
-            }
-        }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
-        // No further save follows a waiver.
-        let awaited = if self.waiver.is_some() { saved } else { cx.log(self.id).committed() };
-        self.own.high_watermark.reach(saved, awaited, cx.now.at);
+        self.own.high_watermark.reach(saved, cx.log(self.id).committed(), cx.now.at);
         self.advance(cx);
     }
 
-    /// Commits the records that every copy that counts has confirmed, and acknowledges those that need nothing more.
-    pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((_, end)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= cx.store.synced()) {
-            self.own.records.reach(end, self.unsynced.back().map_or(end, |&(_, last)| last), cx.now.at);
-        }
-        if self.isr_size() < self.safe_isr {
+    /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
+    fn advance(&mut self, cx: &mut Context) {
+        if self.followers.isr_size() < self.followers.safe_isr {
             return;
         }
-        let held = self.held_by_all(self.own.records.synced, |copy| copy.paired.synced);
+        let held = self.followers.held_by_all(&self.own, |copy| copy.records.synced);
         if held > cx.log(self.id).committed() {
-            mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
+            mark!("replication: the high watermark rises below the topic's minimum", if self.followers.isr_size() < self.followers.min_isr);
             self.commit(cx, held);
-            let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
-            if let Some(round) = committed.rev().find(|write| write.written.is_new).map(|write| write.round) {
-                self.confirmed_round = self.confirmed_round.max(round);
-            }
+            self.writes.note_commit(held);
         }
-        let own =
-            if self.has_waived(cx) { Some(held) } else { self.own.high_watermark.synced.min(Some(held)) };
-        let known = self.held_by_all(own, |copy| copy.high_watermark.synced);
-        if known > self.acknowledged {
-            (self.acknowledged, self.stuck) = (known, false);
-            self.acknowledge(cx);
-        }
+        let known = self.followers.held_by_all(&self.own, |copy| copy.high_watermark.synced);
+        self.writes.acknowledge_until(cx, known);
     }
 
-    fn held_by_all(&self, own: Option<Offset>, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
-        let counted = self.followers.iter().filter(|follower| follower.counts());
-        counted.map(|follower| synced(&follower.durability)).fold(own, Option::min).unwrap_or(0)
-    }
-
-    /// Raises the high watermark. The copies with a waiver sync it with the next batch, or after the next review.
+    /// Raises the high watermark, and has every copy sync it.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
-        if !self.has_waived(cx) {
-            self.save_commit(cx);
-        }
-        self.tell_high_watermark(cx, Progress::needs_high_watermark);
-        self.watch(cx);
-    }
-
-    fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
         self.own.high_watermark.owe(saved, cx.now.at);
+        self.tell_high_watermark(cx);
+        self.watch(cx);
     }
 
     fn lacks_replicas(&self) -> bool {
-        let able = 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync() && !f.is_full).count();
-        able < self.min_isr || self.stuck && self.isr_size() < self.safe_isr
-    }
-
-    fn isr_size(&self) -> usize {
-        1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count()
-    }
-
-    /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
-    fn acknowledge(&mut self, cx: &mut Context) {
-        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
-            if done.written.is_new {
-                self.write_stall.end();
-                cx.pace.note_wait(cx.now.at - done.since);
-            }
-            cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
-        }
+        !self.followers.can_take_writes()
+            || self.writes.stuck && self.followers.isr_size() < self.followers.safe_isr
     }
 
     pub fn fail_waiting(&mut self, cx: &mut Context, refusal: Refusal) {
-        self.fail_writes(cx, refusal);
+        self.writes.fail(cx, refusal);
         cx.fail_confirmations(self.id);
-    }
-
-    fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {
-        let waiters =
-            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
-        cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_uncommitted_tail(cx);
-        let committed = cx.store.save_commit(self.id);
-        cx.store.waive(self.id, cx.log(self.id).waived_until().min(committed.max(self.epoch_start)));
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
@@ -443,6 +286,45 @@ impl Leader {
     }
 
     fn follower(&mut self, broker: BrokerId) -> Option<&mut Progress> {
-        self.followers.iter_mut().find(|follower| follower.broker == broker)
+        self.followers.get_mut(broker)
+    }
+
+    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+        self.deletion.add(expired);
+        self.watch(cx);
+    }
+
+    pub fn handle_compacted(&mut self, cx: &mut Context) {
+        self.watch(cx);
+    }
+
+    pub fn handle_own_promise(&mut self, cx: &mut Context, before: Offset) {
+        self.tombstones.own_synced = before;
+        self.watch(cx);
+    }
+
+    pub fn handle_own_start(&mut self, cx: &mut Context, start: Offset) {
+        self.settled_start.own_synced = start;
+        cx.notices.push_back(Notice::Readable(self.id));
+    }
+
+    /// Until then an earlier leader may still serve what we have deleted.
+    pub fn predecessors_serve_until(&self, cx: &Context) -> Moment {
+        let is_first = self.epoch == cx.image.first_epochs.of(self.id.topic);
+        if is_first { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    }
+
+    pub fn is_start_settled(&self, cx: &Context) -> bool {
+        self.settled_start.is_settled(cx, self.id, &self.followers)
+    }
+
+    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
+    pub fn acknowledged(&self) -> Offset {
+        self.writes.acknowledged
+    }
+
+    /// No later epoch had begun by this round.
+    pub fn confirmed_round(&self) -> u64 {
+        self.writes.confirmed_round
     }
 }

@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::ReplicaState;
-use shoal_storage::Generation;
+use shoal_storage::{Cutoffs, Generation};
 
-use super::deletion::Deletions;
-use super::feeding::LastTransfer;
-use super::matching::Matching;
-use super::pairs::{Cut, Shown};
-use crate::message::Session;
+use super::prefix::Matching;
+use crate::message::{Compaction, Session};
 use crate::timeouts::Stopwatch;
 
 /// How far a copy has got with each thing that a write waits for.
@@ -18,25 +15,19 @@ use crate::timeouts::Stopwatch;
 pub struct Durability {
     /// Nothing counts as synced until the copy's stamp of this epoch is.
     pub records: Account,
-    /// A follower knows that we have synced them too.
-    pub paired: Account,
-    /// It has synced that all copies have them. With a [waiver](crate::pair) there is no limit.
+    /// It has synced that all copies have them.
     pub high_watermark: Account,
 }
 
 impl Durability {
     /// Its log may be about to be cut. What it owes stays owed.
     pub fn forget(&mut self) {
-        (self.records.synced, self.paired.synced, self.high_watermark.synced) = (None, None, None);
-    }
-
-    pub fn has_waived(&self) -> bool {
-        self.high_watermark.synced == Some(Offset::MAX)
+        (self.records.synced, self.high_watermark.synced) = (None, None);
     }
 
     /// `None` if it owes nothing.
     pub fn lag(&self, clock: &Stopwatch) -> Option<Duration> {
-        let debts = [self.records.owed, self.paired.owed, self.high_watermark.owed];
+        let debts = [self.records.owed, self.high_watermark.owed];
         debts.into_iter().flatten().map(|(_, since)| clock.since(since)).max()
     }
 }
@@ -104,8 +95,6 @@ pub struct Progress {
     /// controller may already have admitted it, or it is about to be.
     pub joining: bool,
     pub matching: Option<Box<Matching>>,
-    pub shown: Shown,
-    pub cut: Option<Box<Cut>>,
     pub feed: Feed,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
@@ -138,8 +127,6 @@ impl Progress {
             arriving: false,
             joining: false,
             matching: None,
-            shown: Shown::Nothing,
-            cut: None,
             feed: Feed::None,
             is_full,
             is_damaged: false,
@@ -173,13 +160,56 @@ impl Progress {
         }
     }
 
-    /// Whether it must be told of the high watermark at once, and not with the next batch or review.
-    pub fn needs_high_watermark(&self) -> bool {
-        self.counts() && !self.durability.has_waived()
-    }
-
     /// Whether acknowledgements wait for it.
     pub fn counts(&self) -> bool {
         self.is_in_sync() || self.joining
     }
+
+    /// Nobody is vouched for without this, since it could then be elected and serve what has been deleted.
+    pub(super) fn has_deleted(&self, start: Offset) -> bool {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.start) >= start
+    }
+
+    /// What it has said in its present session.
+    pub(super) fn promised(&self) -> Offset {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.promised)
+    }
+}
+
+/// What a leader and one follower have said about deletion in their present session.
+pub struct Deletions {
+    pub session: Session,
+    pub told: Cutoffs,
+    /// The follower holds nothing before this, or will not by the time that it first reports a sync.
+    pub start: Offset,
+    /// How far our log was purged when the session began, which is all that the follower has allowed for.
+    pub purged: Offset,
+    /// What it was last told about [tombstones](super::tombstones), and what it has answered.
+    pub compaction: Option<Compaction>,
+    pub promised: Offset,
+}
+
+impl Deletions {
+    pub fn new(session: Session) -> Self {
+        Self { session, told: Cutoffs::default(), start: 0, purged: 0, compaction: None, promised: 0 }
+    }
+
+    pub fn note_promise(&mut self, session: Session, before: Offset) {
+        if session == self.session {
+            self.promised = before;
+        }
+    }
+
+    pub fn confirm(&mut self, session: Session, start: Offset) {
+        if session == self.session {
+            self.start = self.start.max(start.min(self.told.start));
+        }
+    }
+}
+
+/// The last transfer to a follower, which says nothing of any other session.
+#[derive(Clone, Copy)]
+pub struct LastTransfer {
+    pub session: Session,
+    pub ended_at: Option<Moment>,
 }

@@ -4,29 +4,26 @@ mod answer_times;
 pub mod backlog;
 pub mod confirmations;
 mod frames;
+pub mod harm;
+mod laggards;
 mod peer;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
-use shoal_storage::Store;
 
 pub(crate) use answer_times::AnswerTimes;
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
-pub(crate) use frames::{BadFrame, FrameReader};
+pub(crate) use frames::{Append, BadFrame, FrameReader};
 pub(crate) use peer::Peer;
 
-use crate::Output;
 use crate::message::Message;
+use crate::notice::{LinkId, Output};
 use crate::timeouts::Stopwatch;
-
-/// The driver's name for a connection. It is never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
 
 enum FarEnd {
     /// Has not said hello yet.
@@ -160,8 +157,7 @@ impl Links {
         self.peers.values().any(Peer::needs_review)
     }
 
-    pub fn flush(&mut self, now: Moment, store: &Store, outputs: &mut Vec<Output>) {
-        self.peers().for_each(|peer| peer.tell_own_sync(now, store.written(), store.synced()));
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
         outputs.extend(self.peers.values_mut().flat_map(Peer::take_frames));
     }

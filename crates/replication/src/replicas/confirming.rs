@@ -1,0 +1,32 @@
+//! Turns [a link's progress](crate::link::confirmations) into that of its partitions.
+
+use shoal_base::BrokerId;
+
+use super::Replicas;
+use crate::link::BadFrame;
+use crate::role::Role;
+
+impl Replicas {
+    /// Tells each leader what has been synced since.
+    pub(super) fn confirm_to_leaders(&mut self) {
+        let synced = self.cx.store.synced();
+        for peer in self.cx.links.peers() {
+            let leader = peer.who.id;
+            peer.confirm(synced, |session| {
+                matches!(self.roles.get(&session.partition),
+                    Some(Role::Follower(it)) if it.is_in(leader, session) && it.has_begun())
+            });
+        }
+    }
+
+    pub(super) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
+        let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut()) else { return Ok(()) };
+        self.points.extend(link.awaited.take(count)?);
+        for point in self.points.drain(..) {
+            if let Some(Role::Leader(leader)) = self.roles.get_mut(&point.session.partition) {
+                leader.handle_synced(&mut self.cx, from, point);
+            }
+        }
+        Ok(())
+    }
+}
