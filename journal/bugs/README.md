@@ -157,8 +157,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (8)
+## There was no time for these (9)
 
+- **Wrong answers:** [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md).
 - **Crashes and hangs:** [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),

@@ -1,6 +1,6 @@
 # follower-that-leads-strands-consumers
 
-**Status:** open. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
 **What is left:** A librdkafka consumer (2.16.2) with `client.rack` can stop reading a partition, with no error, when the follower that it reads from becomes the leader, as after any restart. It goes on at the next change of leader. Nothing is lost. The case `follower-that-leads-strands-consumers` is expected to fail.
 
