@@ -53,7 +53,14 @@ impl Strays {
         } else {
             mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
             mark!("replication: a forgotten topic's id was given out again", if is_foreign);
-            cx.store.set_aside(id, 0, Certainty::Committed)
+            match log.label().filter(|_| cx.tiering.has_store() && log.start() > 0) {
+                Some(label) => {
+                    let (name, uuid) = (&label.name, label.uuid);
+                    tracing::warn!("the cluster has forgotten {name}; if it was tiered, its objects stay in the folder {uuid}");
+                    cx.store.set_aside_even_if_empty(id, 0, Certainty::Committed)
+                }
+                None => cx.store.set_aside(id, 0, Certainty::Committed),
+            }
         };
         if may_remove {
             cx.store.remove(id);

@@ -87,6 +87,10 @@ impl Tiering {
         self.has_store = true;
     }
 
+    pub fn has_store(&self) -> bool {
+        self.has_store
+    }
+
     pub fn handle_controller(&mut self, controller: Option<BrokerId>) {
         (self.is_controller, self.is_stirred) = (controller == Some(self.me.id), true);
     }

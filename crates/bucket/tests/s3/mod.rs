@@ -47,8 +47,12 @@ impl S3 {
     pub const URL: &str = "s3://shoal/test";
 
     pub fn start() -> Self {
+        Self::start_in(&std::env::temp_dir())
+    }
+
+    pub fn start_in(parent: &Path) -> Self {
         let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/s3-server/versitygw");
-        let dir = TempDir::new().unwrap();
+        let dir = TempDir::new_in(parent).unwrap();
         let (root, socket) = (dir.path().join("root"), dir.path().join("socket"));
         fs::create_dir_all(root.join("shoal")).unwrap();
         let mut command = Command::new(program);

@@ -72,9 +72,15 @@ impl Store {
     /// Returns whether the log's records from `from` on are in a synced file of their own, so that they may
     /// now be dropped. If not, they are being copied, and a [`Notice::SetAside`] says when to ask again.
     pub fn set_aside(&mut self, id: PartitionId, from: Offset, certainty: Certainty) -> bool {
+        let log = &self.logs[&id];
+        from.max(log.start()) >= log.end() || self.set_aside_even_if_empty(id, from, certainty)
+    }
+
+    /// The same, and it leaves a file in any case, which raises its alarm.
+    pub fn set_aside_even_if_empty(&mut self, id: PartitionId, from: Offset, certainty: Certainty) -> bool {
         let (log, aside) = (&self.logs[&id], &mut self.set_aside);
         let (from, end) = (from.max(log.start()), log.end());
-        if from >= end || log.set_aside_from.is_some_and(|copied| copied <= from) {
+        if log.set_aside_from.is_some_and(|copied| copied <= from) {
             return true;
         }
         if aside.tasks.iter().all(|task| task.id != id) {

@@ -14,7 +14,7 @@ use crate::object::Block;
 
 pub const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 128 << 20, 256 << 10);
 /// What a slot counts for at least, which bounds their number.
-const SMALLEST: usize = 8 << 10;
+pub const SMALLEST: usize = 2 << 10;
 const LINGER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,9 +98,13 @@ impl Cache {
         Some((offsets, slot.cached.clone()))
     }
 
-    pub fn note_passed(&mut self, id: PartitionId, kind: Kind, offset: Offset) {
-        if let Some((_, slot)) = self.slots.find(id, kind, offset).filter(|(_, slot)| !slot.is_passed) {
-            (slot.is_passed, self.wanted_bytes) = (true, self.wanted_bytes - slot.bytes);
+    /// A reader has gone from the one offset to the other.
+    pub fn note_passed(&mut self, id: PartitionId, Range { start, end }: Range<Offset>) {
+        for kind in [Kind::Listing, Kind::Index, Kind::Block] {
+            let slots = self.slots.0.range_mut((id, kind, start + 1)..=(id, kind, end));
+            for (_, (_, slot)) in slots.filter(|(_, (_, slot))| !slot.is_passed) {
+                (slot.is_passed, self.wanted_bytes) = (true, self.wanted_bytes - slot.bytes);
+            }
         }
     }
 

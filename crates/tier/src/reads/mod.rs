@@ -15,7 +15,7 @@ use shoal_base::{Batches, Moment, Offset, PartitionId, Recent, earliest, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, Log, Pick, Query, Reader, Span};
 
-use self::cache::{Cache, Cached, Kind, Object, ROOM};
+use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST};
 pub use self::loads::Finding;
 use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
@@ -280,13 +280,13 @@ impl Reads {
             .filter(|it| (from..=block_end).contains(&it.next))
             .map_or(0, |it| it.bytes);
         if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
-            let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>();
+            let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>().max(SMALLEST);
             self.streams.insert(key, Stream { next, bytes, used: place.now });
         }
         if next < block_end {
             return;
         }
-        self.cache.note_passed(place.id, Kind::Block, from);
+        self.cache.note_passed(place.id, from..next);
         let window = (2 * earlier).min(ROOM.get() / AHEAD_SHARE.max(2 * self.streams.len()));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
@@ -307,7 +307,7 @@ impl Reads {
                 }
                 _ => return,
             };
-            (offset, ahead) = (until, ahead + bytes);
+            (offset, ahead) = (until, ahead + bytes.max(SMALLEST));
         }
     }
 
