@@ -56,7 +56,9 @@ impl Strays {
             match log.label().filter(|_| cx.tiering.has_store() && log.start() > 0) {
                 Some(label) => {
                     let (name, uuid) = (&label.name, label.uuid);
-                    tracing::warn!("the cluster has forgotten {name}; if it was tiered, its objects stay in the folder {uuid}");
+                    tracing::warn!(
+                        "the cluster has forgotten {name}; if it was tiered, its objects stay in the folder {uuid}"
+                    );
                     cx.store.set_aside_even_if_empty(id, 0, Certainty::Committed)
                 }
                 None => cx.store.set_aside(id, 0, Certainty::Committed),

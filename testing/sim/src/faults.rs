@@ -448,7 +448,9 @@ impl Sim {
 
     /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.
     pub fn restore_all_metadata(&self, backups: &[Backup]) {
+        let tiers = self.image().tiers;
         backups.iter().for_each(|backup| self.restore(backup, &[Drive::Metadata]));
+        self.world().checks.forgotten_tiers = tiers;
         self.world().checks.order.begin_anew();
     }
 

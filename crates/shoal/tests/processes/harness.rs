@@ -64,7 +64,7 @@ impl Cluster {
         Self::start(brokers, brokers, folder, locks)
     }
 
-    fn start(brokers: u16, racks: u16, folder: Folder, locks: Locks) -> Self {
+    pub fn start(brokers: u16, racks: u16, folder: Folder, locks: Locks) -> Self {
         let (program, first_address) = (SHOAL.into(), private_address(brokers));
         let layout = Layout { program, folder: folder.join("cluster"), brokers, racks, first_address };
         Self { brokers: LocalCluster::start_locked(layout, locks).unwrap(), folder }
@@ -97,13 +97,15 @@ impl Cluster {
         (self.view(0).unwrap().leaders().next().flatten().expect("a partition with a leader") + 1) % 3
     }
 
+    pub fn metric(&self, broker: u16, name: &str) -> u64 {
+        let url = format!("http://{}/metrics", self.layout().http_address(broker).unwrap());
+        let line = self.shell(&format!("curl -s --noproxy '*' {url} | grep ^{name}"));
+        line.split_whitespace().last().unwrap().parse().unwrap()
+    }
+
     /// Waits until this broker has sent consumers a hundred times as much as the others.
     pub fn await_consumers_at(&self, broker: u16) {
-        let fetched_bytes = |broker| {
-            let url = format!("http://{}/metrics", self.layout().http_address(broker).unwrap());
-            let line = self.shell(&format!("curl -s --noproxy '*' {url} | grep ^shoal_fetched_bytes_total"));
-            line.split_whitespace().last().unwrap().parse::<u64>().unwrap()
-        };
+        let fetched_bytes = |broker| self.metric(broker, "shoal_fetched_bytes_total");
         eventually("reads in one rack", || {
             100 * fetched_bytes(broker) > 99 * (0..self.layout().brokers).map(fetched_bytes).sum::<u64>()
         });

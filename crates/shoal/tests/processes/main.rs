@@ -36,6 +36,7 @@ mod settings;
 mod sockets;
 mod streams;
 mod tiered;
+mod tiered_speed;
 mod tls;
 mod tools;
 mod topics;

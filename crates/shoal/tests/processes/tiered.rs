@@ -183,13 +183,18 @@ fn a_config_that_would_not_be_honoured_is_refused_with_its_cause() {
     assert!(!stray.exists() && it.offset_at(EARLIEST_LOCAL).0 == 100);
 }
 
+pub fn cluster_with(s3: &S3, brokers: u16) -> Cluster {
+    let mut environment = vec![("SHOAL_OBJECT_STORE", S3::URL.into())];
+    environment.extend(s3.variables().into_iter().map(|(name, value)| (&*name.leak(), value.into())));
+    let mut cluster = Cluster::start(brokers, 3, Folder::new(), Locks { environment, ..Locks::default() });
+    cluster.await_object_store().unwrap();
+    cluster
+}
+
 impl Tiered {
     fn start() -> Self {
         let s3 = S3::start();
-        let mut environment = vec![("SHOAL_OBJECT_STORE", S3::URL.into())];
-        environment.extend(s3.variables().into_iter().map(|(name, value)| (&*name.leak(), value.into())));
-        let mut cluster = Cluster::locked(3, Folder::new(), Locks { environment, ..Locks::default() });
-        cluster.await_object_store().unwrap();
+        let mut cluster = cluster_with(&s3, 3);
         cluster.shell(&format!("shoal topic create {TOPIC} --partitions 1 {TIERED}"));
         cluster.await_all("the topic", PATIENCE, |view| view.has_topic(TOPIC)).unwrap();
         Self { cluster, s3 }
@@ -245,12 +250,7 @@ impl Tiered {
     }
 
     fn await_alarm(&self, name: &str) {
-        let of = |broker| -> u64 {
-            let url = format!("http://{}/metrics", self.cluster.layout().http_address(broker).unwrap());
-            let line = self.cluster.shell(&format!("curl -s --noproxy '*' {url} | grep ^{name}"));
-            line.split_whitespace().last().unwrap().parse().unwrap()
-        };
-        eventually(name, || (0..3).all(|broker| of(broker) > 0));
+        eventually(name, || (0..3).all(|broker| self.cluster.metric(broker, name) > 0));
     }
 
     fn objects(&self) -> Vec<PathBuf> {

@@ -71,6 +71,8 @@ pub(crate) struct Checks {
     /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
     pub has_reverted: bool,
     pub has_taken_over: bool,
+    /// As they were before the metadata was last rolled back.
+    pub forgotten_tiers: shoal_metadata::Tiers,
     /// Some disk has had a limit, so retention may have passed an open transaction.
     pub may_have_filled: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
@@ -100,6 +102,7 @@ impl Checks {
             ever_forgetful: BTreeSet::new(),
             has_reverted: false,
             has_taken_over: false,
+            forgotten_tiers: Default::default(),
             may_have_filled: false,
             may_have_lost: false,
             is_unattended: false,

@@ -31,13 +31,10 @@ impl Key {
 impl World {
     /// How far a replica with this start has deleted, and not only trimmed what the metadata says is uploaded.
     pub fn deleted_before(&self, id: PartitionId, local_start: Offset) -> Offset {
-        self.checks
-            .order
-            .newest
-            .tiers
-            .get(id)
-            .filter(|tier| local_start <= tier.end)
-            .map_or(local_start, |it| it.start)
+        let (checks, tier) = (&self.checks, self.checks.order.newest.tiers.get(id));
+        let forgotten = checks.forgotten_tiers.get(id).filter(|it| local_start <= it.end);
+        let is_trimmed = forgotten.is_some() || tier.is_some_and(|it| local_start <= it.end);
+        if is_trimmed { tier.unwrap_or_default().start } else { local_start }
     }
 
     pub fn check_object_alarms(&self) {

@@ -167,7 +167,7 @@ impl Sim {
     }
 
     /// What the leader serves from before its local start. It is not held against the ledger.
-    pub(crate) async fn fetch_remote_batches(&self, partition: &TopicPartition) -> Vec<Batch> {
+    pub async fn fetch_remote_batches(&self, partition: &TopicPartition) -> Vec<Batch> {
         let mut batches = Vec::<Batch>::new();
         loop {
             let from = batches.last().map_or(0, |last| last.header().end_offset());

@@ -1,0 +1,232 @@
+//! The figures of docs/tiered-storage.md. They need a release build and a quiet machine, and so run only on request.
+//!
+//! The S3 server keeps its objects in memory, so that it does not share the brokers' disk.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use shoal_bucket::Bucket;
+use shoal_local_cluster::Process;
+
+use crate::harness::{Cluster, Expect, PATIENCE, eventually};
+use crate::kcat::kcat;
+use crate::s3::{S3, Weather};
+use crate::tiered::cluster_with;
+
+const FAR: Weather = Weather::Delay(Duration::from_millis(30));
+const TIERED: &str = "--set remote.storage.enable=true";
+const MB: f64 = 1e6;
+
+fn start(brokers: u16) -> (S3, Cluster) {
+    let s3 = S3::start_in(Path::new("/dev/shm"));
+    let cluster = cluster_with(&s3, brokers);
+    (s3, cluster)
+}
+
+/// So many records of 1,000 random bytes for each partition, of which the last `local_mb` stay on the disks.
+fn fill(cluster: &Cluster, topic: &str, partitions: i32, records: usize, local_mb: u64) {
+    let local = format!("--set local.retention.bytes={}", local_mb << 20);
+    cluster.shell(&format!("shoal topic create {topic} -p {partitions} {TIERED} {local}"));
+    let input = cluster.folder.join("input").display().to_string();
+    cluster.shell(&format!("head -c {} /dev/urandom | base64 -w 1000 > {input}", 750 * 10_000));
+    let write = format!(
+        "for _ in $(seq {}); do cat {input}; done | kcat -P -b $SHOAL_BOOTSTRAP -t {topic}",
+        records / 10_000
+    );
+    cluster.shell(&format!("for p in $(seq 0 {}); do {write} -p $p & done; wait", partitions - 1));
+    let uploaded =
+        || total(cluster, "shoal_not_uploaded_bytes") < (partitions as u64 * local_mb.max(4)) << 19;
+    sleep(Duration::from_secs(3));
+    eventually("the uploads", uploaded);
+    sleep(Duration::from_secs(5));
+}
+
+fn total(cluster: &Cluster, name: &str) -> u64 {
+    (0..cluster.layout().brokers).map(|broker| cluster.metric(broker, name)).sum()
+}
+
+fn replay(cluster: &Cluster, name: &str, arguments: &str) -> Process {
+    let words = format!(
+        "-C -q -e -o beginning -f %o\\n -X client.id=replay -X queued.min.messages=10000000 -X queued.max.messages.kbytes=1000000 {arguments}"
+    );
+    cluster.folder.start(name, &mut kcat(cluster, &words))
+}
+
+fn mb_a_second(records: usize, began: Instant) -> f64 {
+    (records as f64 * 1000.0 / MB / began.elapsed().as_secs_f64()).round()
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn writers_while_the_store_is_away_and_during_a_replay() {
+    let (s3, cluster) = start(3);
+    fill(&cluster, "old", 12, 200_000, 0);
+    s3.set_weather(FAR);
+    // The load writes 100,000 records of 240 bytes a second.
+    cluster.shell("shoal quota set --for-client replay --consume 16000000");
+    let words = "bench --rate 100000 --warm-up 5 --seconds 150 --during 0-15,20-40,40-100,100-120,125-150";
+    let mut bench = cluster
+        .folder
+        .start("bench", crate::harness::shoal(words).env("SHOAL_BOOTSTRAP", cluster.bootstrap()));
+    let began = Instant::now() + Duration::from_secs(5);
+    let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
+    at(15);
+    let set = "remote.storage.enable=true local.retention.ms=60000";
+    cluster.shell(&format!(
+        "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
+    ));
+    at(40);
+    s3.set_weather(Weather::Silent);
+    at(100);
+    s3.set_weather(FAR);
+    at(122);
+    let _consumer = replay(&cluster, "replay", "-t old");
+    at(125);
+    let downloaded = total(&cluster, "shoal_downloaded_bytes_total");
+    at(150);
+    let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) as f64 / MB / 25.0;
+    println!(
+        "not tiered; tiered; the store is away; it is back; a replay of {rate:.0} MB/s\n{}",
+        bench.succeeds()
+    );
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn replays_with_30_ms_for_each_request() {
+    let (s3, cluster) = start(3);
+    fill(&cluster, "one", 1, 2_000_000, 0);
+    fill(&cluster, "many", 12, 400_000, 0);
+    s3.set_weather(FAR);
+    let expect = |consumer: &mut Process, records| {
+        assert!(consumer.succeeds().lines().map(|it| it.parse::<usize>().unwrap()).eq(0..records));
+    };
+    let (began, mut consumer) = (Instant::now(), replay(&cluster, "one", "-t one"));
+    consumer.await_exit(began + PATIENCE);
+    println!("librdkafka, one partition: {} MB/s", mb_a_second(2_000_000, began));
+    expect(&mut consumer, 2_000_000);
+
+    let mut java = std::process::Command::new("java");
+    java.arg("-cp").arg(crate::foreign::fetched("java-tools").join("*"));
+    java.args(["org.apache.kafka.tools.ConsumerPerformance", "--topic", "one", "--messages", "2000000"]);
+    let report =
+        cluster.folder.start("java", java.args(["--bootstrap-server", &cluster.bootstrap()])).succeeds();
+    println!("Java, one partition: {} MiB/s", report.lines().last().unwrap().split(", ").nth(8).unwrap());
+
+    let (began, before) = (Instant::now(), total(&cluster, "shoal_downloaded_bytes_total"));
+    let mut consumers =
+        Vec::from_iter((0..12).map(|it| replay(&cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
+    consumers.iter_mut().for_each(|it| _ = it.await_exit(began + PATIENCE));
+    println!("twelve consumers: {} MB/s", mb_a_second(4_800_000, began));
+    consumers.iter_mut().for_each(|it| expect(it, 400_000));
+    sleep(Duration::from_secs(1));
+    println!(
+        "read for each byte served: {:.2}",
+        (total(&cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
+    );
+
+    // Three clients, as the brokers are, each with as many requests under way as a broker may have.
+    let buckets = [(); 3].map(|()| Bucket::open_with(S3::URL, s3.variables()).unwrap());
+    let objects = buckets[0].list("", "", 100_000).unwrap();
+    let ranges =
+        objects.iter().flat_map(|it| (0..it.bytes >> 21).map(move |at| (&it.key, at << 21..(at + 1) << 21)));
+    let (ranges, next, began) = (Vec::from_iter(ranges), AtomicUsize::new(0), Instant::now());
+    scope(|scope| {
+        for bucket in buckets.iter().cycle().take(3 * 64) {
+            scope.spawn(|| {
+                while let Some((key, range)) = ranges.get(next.fetch_add(1, Relaxed)) {
+                    bucket.get_range(key, range.clone()).unwrap();
+                }
+            });
+        }
+    });
+    println!("the store alone: {} MB/s", mb_a_second((ranges.len() << 21) / 1000, began));
+}
+
+/// A hundredth of the brief's partitions and load, with objects and waits of a hundredth, makes as many uploads a second.
+#[test]
+#[ignore = "a measurement"]
+fn uploads_at_the_briefs_load() {
+    let (_s3, cluster) = start(3);
+    let words = "bench --rate 15000 --topics 4 --partitions 100 --batch-bytes 1 --warm-up 5 --seconds 100";
+    let mut bench = cluster
+        .folder
+        .start("bench", crate::harness::shoal(words).env("SHOAL_BOOTSTRAP", cluster.bootstrap()));
+    sleep(Duration::from_secs(3));
+    let set = "remote.storage.enable=true segment.ms=36000 segment.bytes=335544";
+    cluster.shell(&format!(
+        "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
+    ));
+    sleep(Duration::from_secs(36));
+    let before = total(&cluster, "shoal_uploads_total");
+    sleep(Duration::from_secs(63));
+    println!("{:.1} uploads a second", (total(&cluster, "shoal_uploads_total") - before) as f64 / 63.0);
+    bench.succeeds();
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn replacing_a_broker_when_a_hundred_times_as_much_is_kept() {
+    for records in [20_000, 2_000_000] {
+        let (_s3, mut cluster) = start(3);
+        fill(&cluster, "kept", 4, records, 20);
+        let times = [0, 1, 2].map(|broker| {
+            cluster.kill(&[broker]);
+            cluster
+                .await_all("its death", PATIENCE, |view| !view.is_in_sync() && view.is_led_without(&[broker]))
+                .unwrap();
+            fs::remove_dir_all(cluster.layout().data_dir(broker)).unwrap();
+            let began = Instant::now();
+            cluster.revive(&[broker]).unwrap();
+            cluster.await_all("every copy", PATIENCE, |view| view.is_in_sync()).unwrap();
+            let took = began.elapsed();
+            sleep(Duration::from_secs(3));
+            took
+        });
+        println!("{} MB kept: {times:.2?}", 4 * records / 1000);
+    }
+}
+
+/// Each partition has one small object. The metadata would be the same, but for a few bytes, with any number of them.
+#[test]
+#[ignore = "a measurement"]
+fn starting_and_failing_over_with_120_000_tiered_partitions() {
+    const BROKERS: u16 = 12;
+    for set in ["", "remote.storage.enable=true local.retention.ms=1000"] {
+        let (_s3, mut cluster) = start(BROKERS);
+        let load =
+            "--partitions 30000 --producers 4 --keys 4000000 --zipf 0 --rate 50000 --warm-up 0 --seconds 20";
+        cluster.shell(&format!("shoal bench {load} --request-timeout-ms 30000 --keep-topics"));
+        if !set.is_empty() {
+            cluster.shell(&format!(
+                "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
+            ));
+            eventually("the uploads", || total(&cluster, "shoal_uploads_total") > 119_000);
+        }
+        sleep(Duration::from_secs(15));
+        let (all, patience) = (Vec::from_iter(0..BROKERS), 2 * PATIENCE);
+        let is_whole = |cluster: &Cluster| cluster.shell("shoal status 2>&1; true").contains("Healthy");
+        cluster.kill(&all);
+        let began = Instant::now();
+        cluster.revive(&all).unwrap();
+        eventually("a healthy cluster", || is_whole(&cluster));
+        let started = began.elapsed();
+        sleep(Duration::from_secs(15));
+        let resident = |broker| {
+            let status =
+                fs::read_to_string(format!("/proc/{}/status", cluster.process(broker).id())).unwrap();
+            status.split("VmRSS:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+                >> 10
+        };
+        let memory = (0..BROKERS).map(resident).sum::<u64>() / u64::from(BROKERS);
+        let began = Instant::now();
+        cluster.kill(&[BROKERS - 1]);
+        while !cluster.view(0).is_ok_and(|view| view.is_led_without(&[BROKERS - 1])) {
+            assert!(began.elapsed() < patience);
+        }
+        println!("[{set}] start {started:.2?}, failover {:.2?}, {memory} MiB a broker", began.elapsed());
+    }
+}

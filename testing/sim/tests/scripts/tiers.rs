@@ -1,0 +1,254 @@
+//! Tiered topics: what outlasts which loss, and what the object store costs.
+
+use shoal_base::{BrokerId, Offset};
+use shoal_metadata::{Request, Tier};
+use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
+
+use crate::cast::*;
+
+const JOBS: &str = "tier: jobs";
+const CHECKED: &str = "clients: look-ups by time checked";
+const TIERED: [(&str, &str); 3] =
+    [("remote.storage.enable", "true"), ("local.retention.ms", "0"), ("retention.ms", "-1")];
+
+fn with_store(brokers: usize) -> Setup {
+    Setup { has_object_store: true, ..Setup::of(brokers) }
+}
+
+async fn tiered(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
+    sim.expect(secs(5), "the store is marked", || sim.image().tiers.store.is_some()).await;
+    let partition = sim.create_partition_with("t", replicas, &TIERED).await;
+    let producer = sim.producer(&partition).await;
+    (partition, producer)
+}
+
+fn tier_of(sim: &Sim) -> Tier {
+    let image = sim.image();
+    image.tiers.of_topic(image.topic_named("t").unwrap().id).next().map_or_else(Tier::default, |it| it.1)
+}
+
+async fn write_and_trim(sim: &Sim, partition: &TopicPartition, producer: &mut Producer, end: Offset) {
+    while producer.write().await + 1 < end {}
+    await_trimming(sim, partition, end).await;
+}
+
+async fn await_trimming(sim: &Sim, partition: &TopicPartition, end: Offset) {
+    let holders = Vec::from_iter(sim.state_of(partition).unwrap().brokers());
+    let is_trimmed = |&it: &BrokerId| sim.log_of(it, partition).is_some_and(|log| log.start == end);
+    sim.expect(secs(30), "the local copies go", || holders.iter().all(is_trimmed)).await;
+}
+
+async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
+    [A, B, C].into_iter().for_each(|it| sim.wipe(it, &[Drive::Logs]));
+    sim.heal();
+    sim.sleep(secs(8)).await;
+    while sim.force_leader(partition).await.is_err() {
+        sim.sleep(ms(500)).await;
+    }
+    sim.settle().await;
+}
+
+#[test]
+fn uploaded_records_outlast_every_disk_and_their_offsets_are_not_used_again() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 30).await;
+        sim.allow_alarms();
+        lose_every_log(sim, &partition).await;
+        assert_eq!(sim.producer(&partition).await.write().await, 30);
+        sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(31)).await;
+    });
+}
+
+#[test]
+fn an_upload_of_records_that_were_lost_is_never_served() {
+    for forgets_its_history in [false, true] {
+        apart_on(with_store(8), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+            while producer.write().await < 4 {}
+            sim.expect(secs(5), "they are uploaded", || !sim.objects().is_empty()).await;
+            sim.sleep(secs(5)).await;
+            assert_eq!(sim.log_of(A, &partition).unwrap().start, 0, "nothing goes before it is on record");
+            let (lost_epoch, lost) = (sim.state_of(&partition).unwrap().epoch, sim.objects());
+
+            sim.waive("t");
+            sim.lose_requests(A, |_| false);
+            lose_every_log(sim, &partition).await;
+            sim.scribble(&partition, 20).await;
+            await_trimming(sim, &partition, 20).await;
+            if forgets_its_history {
+                lose_every_log(sim, &partition).await;
+            } else {
+                sim.objects()
+                    .iter()
+                    .filter(|it| !lost.contains(it))
+                    .for_each(|it| sim.harm_object(it, |_| None));
+                assert!(sim.timeout(secs(3), sim.fetch_remote_batches(&partition)).await.is_none());
+                sim.heal_store();
+            }
+            let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
+            assert!(served.len() == 1 && served[0].header().leader_epoch() > lost_epoch);
+        });
+    }
+}
+
+#[test]
+fn objects_that_old_metadata_does_not_know_are_found_again() {
+    for known in [0, 10] {
+        script(with_store(3), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+            if known > 0 {
+                write_and_trim(sim, &partition, &mut producer, known).await;
+            }
+            sim.settle().await;
+            let backups = Vec::from_iter(sim.brokers().into_iter().map(|it| sim.copy_disks(it)));
+            write_and_trim(sim, &partition, &mut producer, 30).await;
+            sim.allow_alarms();
+            sim.brokers().into_iter().for_each(|it| sim.cut_power(it));
+            sim.restore_all_metadata(&backups);
+            sim.heal();
+            sim.expect(secs(60), "the tier is whole again", || {
+                sim.controller().is_some() && tier_of(sim).end == 30
+            })
+            .await;
+            sim.sleep(secs(5)).await;
+            assert_eq!(tier_of(sim).start, 0);
+            sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(30)).await;
+        });
+    }
+}
+
+#[test]
+fn a_topic_that_had_deleted_records_is_tiered_from_its_start() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        while producer.write().await < 19 {}
+        sim.delete_records(A, &partition, 7).await.unwrap();
+        sim.configure_topic("t", &TIERED.map(|(name, value)| (name, value.to_owned()))).await;
+        await_trimming(sim, &partition, 20).await;
+        assert_eq!((tier_of(sim).offsets(), sim.earliest_offset(A, &partition).await.unwrap()), (7..20, 7));
+        sim.within(secs(5), "the rest is read", sim.consumer(&partition).read_to(20)).await;
+    });
+}
+
+#[test]
+fn a_store_that_is_away_or_wrong_or_garbles_costs_only_cold_reads_and_room() {
+    let well = StoreWeather::default();
+    for weather in [
+        StoreWeather { failing: 1.0, ..well },
+        StoreWeather { garbling: 1.0, ..well },
+        StoreWeather { delay: secs(3600), ..well },
+        well,
+    ] {
+        apart_on(with_store(8), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            write_and_trim(sim, &partition, &mut producer, 10).await;
+            let (before, events) = (sim.state_of(&partition), sim.image().last_event());
+            sim.set_store_weather(weather);
+            sim.mislead(if weather == well { &[A] } else { &[] });
+            for _ in 0..60 {
+                sim.within(ms(20), "a write", producer.write()).await;
+                sim.sleep(secs(1)).await;
+            }
+            assert_eq!((sim.state_of(&partition), sim.image().last_event()), (before, events));
+            assert_eq!((sim.log_of(A, &partition).unwrap().start, tier_of(sim).end), (10, 10));
+            let store = sim.status_at(B).await.unwrap().object_store.unwrap();
+            assert_eq!((store.brokers_failing, store.bad_objects.len()), (vec![A.0], 0));
+
+            sim.delete_records(A, &partition, 15).await.unwrap();
+            assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 15);
+            sim.heal_store();
+            // The jobs that hang go with their broker.
+            sim.crash(A);
+            sim.start(A);
+            await_trimming(sim, &partition, 70).await;
+            sim.within(secs(10), "the rest is read", sim.consumer(&partition).read_to(70)).await;
+        });
+    }
+}
+
+#[test]
+fn a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 200).await;
+        sim.sleep(secs(5)).await;
+        let (jobs, index) = (sim.tally_of(JOBS), sim.image().index);
+        sim.sleep(secs(120)).await;
+        assert_eq!(sim.tally_of(JOBS), jobs, "an idle cluster leaves the store alone");
+        assert!(sim.image().index <= index + 1);
+
+        sim.wipe(A, Drive::BOTH);
+        sim.start(A);
+        sim.sleep(secs(2)).await;
+        sim.settle().await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().start, 200);
+        assert_eq!(sim.tally_of(JOBS), jobs + 1, "the new broker looks for the marker");
+    });
+}
+
+#[test]
+fn objects_age_through_changes_of_leader_and_not_by_the_wall_clocks() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.configure_topic("t", &[("retention.ms", "120000".to_owned())]).await;
+        let began = sim.now();
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_wall_clock_error(it, 86_400_000));
+        while !sim.objects().is_empty() {
+            assert!(sim.now() < began + secs(150), "they are kept too long");
+            let leader = sim.leader_of(&partition).unwrap();
+            sim.terminate(leader);
+            sim.expect(secs(10), "it stops", || !sim.is_up(leader)).await;
+            sim.start(leader);
+            sim.settle().await;
+            sim.sleep(secs(8)).await;
+        }
+        assert!(sim.now() > began + secs(120));
+    });
+}
+
+#[test]
+fn a_deleted_topic_is_emptied_again_after_a_late_upload() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        sim.set_store_weather(StoreWeather { delay: secs(200), ..StoreWeather::default() });
+        producer.write().await;
+        sim.sleep(secs(3)).await;
+        sim.heal_store();
+        sim.delete_topic("t").await;
+        sim.expect(secs(2), "its objects go", || sim.objects().is_empty()).await;
+        sim.expect(secs(200), "the upload arrives", || !sim.objects().is_empty()).await;
+        sim.expect(secs(610), "the topic is forgotten", || sim.image().tiers.deleted_topics.is_empty()).await;
+        assert_eq!(sim.objects(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_look_up_by_time_takes_few_requests_however_many_objects_there_are() {
+    let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();
+    script(Setup { lowered, ..with_store(3) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+        producer.record_bytes = 300;
+        write_and_trim(sim, &partition, &mut producer, 1500).await;
+        assert_eq!(sim.objects().len(), 1500);
+        for offset in [1490, 700, 3] {
+            let (jobs, checked) = (sim.tally_of(JOBS), sim.tally_of(CHECKED));
+            sim.look_up_time_of(BrokerId(0), &partition, offset).await;
+            assert!(sim.tally_of(JOBS) <= jobs + 5 && sim.tally_of(CHECKED) == checked + 1, "{offset}");
+        }
+        sim.within(secs(15), "a replay of small objects", sim.consumer(&partition).read_to(1500)).await;
+    });
+}
+
+#[test]
+fn tiering_waits_for_its_cluster_version() {
+    script(Setup { versions: shoal_base::Versions::FIRST, ..with_store(3) }, async |sim| {
+        written(sim, "t", &sim.brokers()).await;
+        let enable = [("remote.storage.enable", Some("true".to_owned()))];
+        assert!(sim.configure_at(BrokerId(0), Some("t"), &enable).await.is_err());
+        assert_eq!(sim.tally_of(JOBS), 0);
+    });
+}
