@@ -131,7 +131,7 @@ pub fn delete_records(draft: &mut Draft, id: PartitionId, floor: Floor) -> Resul
 
 /// To be called before the topic is deleted.
 pub fn delete_topic(draft: &mut Draft, topic: &Topic) {
-    if topic.config.tiering.is_enabled || draft.image().tiers.of_topic(topic.id).next().is_some() {
+    if topic.config.tiering.is_enabled {
         push(draft, TierChange::Emptying(topic.uuid, true));
     }
 }
@@ -157,19 +157,14 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
     let is_unfit = |(id, trouble): &(_, &_)| image.is_live(*id) && !matches!(trouble, StoreTrouble::Away(_));
     let unfit = image.tiers.troubles.iter().map(|(&id, trouble)| (id, trouble)).filter(is_unfit);
     let unfit = Vec::from_iter(unfit.map(|(id, _)| id));
-    let has_objects =
-        || topic.is_some_and(|it| image.tiers.of_topic(it.id).any(|(_, tier)| !tier.is_empty()));
-    let objection = if let Some(conflict) = image.settings().config_of(name, config).tiering_conflict() {
+    let was_tiered = topic.is_some_and(|it| it.config.tiering.is_enabled);
+    // Uploads that were never recorded would otherwise bring back what the topic deletes before it is tiered again.
+    let objection = if was_tiered && !is_wanted {
+        format!("{name} stays tiered; set remote.log.copy.disable=true to keep its new records local.")
+    } else if let Some(conflict) = image.settings().config_of(name, config).tiering_conflict() {
         conflict.to_owned()
-    } else if is_wanted == topic.is_some_and(|it| it.config.tiering.is_enabled)
-        || !is_wanted && !has_objects()
-    {
+    } else if was_tiered || !is_wanted {
         return Ok(());
-    } else if !is_wanted {
-        format!(
-            "{name} has records in the object store, so remote.storage.enable stays true until they are deleted; \
-             remote.log.copy.disable=true stops further uploads."
-        )
     } else if image.version < Version::SECOND {
         format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::SECOND)
     } else if Topic::is_internal(name) {

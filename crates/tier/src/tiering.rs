@@ -101,11 +101,10 @@ impl Tiering {
 
     /// For a partition of which this broker has a replica, whenever its metadata may have changed.
     pub fn handle_partition(&mut self, now: Now, image: &Image, store: &Store, id: PartitionId, leads: bool) {
-        let (topic, recorded) = (image.topic(id.topic), image.tiers.get(id));
-        let Some(topic) = topic.filter(|it| it.config.tiering.is_enabled || recorded.is_some()) else {
+        let Some(topic) = image.topic(id.topic).filter(|it| it.config.tiering.is_enabled) else {
             return self.stop_leading(id);
         };
-        let reading_ms = recorded.unwrap_or_default().clock_ms;
+        let reading_ms = image.tiers.get(id).unwrap_or_default().clock_ms;
         let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms };
         let clock = self.clocks.entry(id).or_insert(seen);
         if clock.reading_ms != reading_ms {

@@ -251,7 +251,7 @@ impl TopicConfig {
             name: "remote.storage.enable",
             kind: Boolean,
             default: "false",
-            doc: "Whether old records are kept in the brokers' object store. A compacted topic's cannot be.",
+            doc: "Whether old records are kept in the brokers' object store. It cannot be turned off again, and a compacted topic stays local.",
             set: |config, value| boolean(value).map(|is| config.tiering.is_enabled = is),
         },
         ConfigKey {
@@ -408,7 +408,7 @@ impl TopicConfig {
             name: "remote.log.delete.on.disable",
             kind: Boolean,
             default: "false",
-            doc: "Only false in a tiered topic: tiering cannot be turned off while the store has its records.",
+            doc: "Only false in a tiered topic: tiering cannot be turned off.",
             set: |config, value| boolean(value).map(|is| config.tiering.deletes_on_disable = is),
         },
         ConfigKey {

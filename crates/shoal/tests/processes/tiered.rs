@@ -168,7 +168,7 @@ fn a_config_that_would_not_be_honoured_is_refused_with_its_cause() {
         ("create a --set remote.storage.enable=true --set cleanup.policy=compact", "stays local"),
         ("set trips cleanup.policy=compact,delete", "stays local"),
         ("set trips remote.log.delete.on.disable=true", "must be false"),
-        ("set trips remote.storage.enable=false local.retention.ms=-2", "has records in the object store"),
+        ("set trips remote.storage.enable=false local.retention.ms=-2", "stays tiered"),
     ] {
         assert!(refusal(&it.cluster, words).contains(cause), "{words}");
     }

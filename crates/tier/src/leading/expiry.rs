@@ -42,7 +42,7 @@ impl Expiry {
 
 impl Led {
     fn limits(&self) -> Option<Retention> {
-        self.retention.filter(|it| it.delete && (it.max_age.is_some() || it.max_bytes.is_some()))
+        Some(self.retention).filter(|it| it.delete && (it.max_age.is_some() || it.max_bytes.is_some()))
     }
 
     pub(super) fn needs_sweep(&self) -> bool {

@@ -36,8 +36,7 @@ pub struct Led {
     pub wanted: Tier,
     pub bad_objects: Vec<BadObject>,
     clock: Clock,
-    /// `None` once the topic is no longer tiered. Its dead objects are then still deleted.
-    retention: Option<Retention>,
+    retention: Retention,
     uploads: Progress,
     expiry: Expiry,
     is_listing: bool,
@@ -83,7 +82,7 @@ impl Led {
 
     /// Whether the log starts beyond what is known to be in the store.
     pub fn has_gap(&self, log: &Log) -> bool {
-        self.retention.is_some() && self.wanted.end < log.start()
+        self.wanted.end < log.start()
     }
 
     fn extend(&mut self, log: &Log, tier: Tier) {
@@ -138,13 +137,12 @@ impl Leading {
                 wanted: recorded,
                 bad_objects: image.tiers.bad_objects_of(id).to_vec(),
                 clock,
-                retention: None,
+                retention,
                 uploads: Progress::default(),
                 expiry: Expiry::default(),
                 is_listing: false,
             }
         });
-        let retention = config.tiering.is_enabled.then_some(retention);
         if led.retention != retention {
             led.expiry.call_off();
         }
@@ -211,7 +209,7 @@ impl Leading {
             if !led.is_listing && (led.has_gap(log) || led.needs_sweep()) {
                 self.to_list.insert(id);
             }
-            if led.retention.is_none() || led.has_gap(log) {
+            if led.has_gap(log) {
                 continue;
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
@@ -272,7 +270,7 @@ impl Leading {
     pub fn proposals(&mut self, image: &Image) -> Vec<TierProposal> {
         let mut proposals = Vec::new();
         self.unrecorded.retain(|&partition| {
-            let Some(led) = self.led.get(&partition).filter(|it| it.retention.is_some()) else {
+            let Some(led) = self.led.get(&partition) else {
                 return false;
             };
             let is_shown = led.recorded.merged(led.wanted) == led.recorded

@@ -72,8 +72,8 @@ impl Progress {
     pub fn configure(&mut self, config: &TopicConfig) {
         let local = config.local_retention();
         let wait = LONGEST_WAIT.min(local.segment_age).min(local.max_age.unwrap_or(Duration::MAX));
-        let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
-        self.limits = uploads.then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
+        self.limits =
+            (!config.tiering.is_paused).then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
     }
 }
 
