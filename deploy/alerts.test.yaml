@@ -110,6 +110,25 @@ tests:
             exp_annotations: { summary: "Acknowledged records are gone or may be. `shoal losses` lists the 2 open alarms." }
       - { eval_time: 8m, alertname: ShoalRecordsLost }
 
+  - name: a bad object is told at once, and a store that fails only if that lasts
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_cluster_bad_objects{job="shoal",instance="a"}', values: 0 2x9 }
+      - { series: 'shoal_cluster_object_store_failing{job="shoal",instance="a"}', values: 0 3x9 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: ShoalBadObject
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "Old records cannot be read: `shoal status` names 2 missing or corrupt objects." }
+      - { eval_time: 4m, alertname: ShoalObjectStoreFailing }
+      - eval_time: 8m
+        alertname: ShoalObjectStoreFailing
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "3 brokers cannot use the object store. Writes go on until their disks are full." }
+
   - name: a lasting lack of room to lose a broker is told
     interval: 1m
     input_series:

@@ -41,6 +41,19 @@ groups:
         annotations:
           summary: "Acknowledged records are gone or may be. `shoal losses` lists the {{ $value }} open alarms."
 
+      - alert: ShoalBadObject
+        expr: max by (job) (shoal_cluster_bad_objects and on (job, instance) shoal_has_controller == 1) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Old records cannot be read: `shoal status` names {{ $value }} missing or corrupt objects."
+
+      - alert: ShoalObjectStoreFailing
+        expr: max by (job) (shoal_cluster_object_store_failing and on (job, instance) shoal_has_controller == 1) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} brokers cannot use the object store. Writes go on until their disks are full."
+
       - alert: ShoalNoController
         expr: max by (job) (shoal_has_controller) == 0
         for: 30s

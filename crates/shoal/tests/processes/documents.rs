@@ -76,6 +76,13 @@ fn the_start_leads_to_a_secured_cluster_of_three() {
 }
 
 #[test]
+fn the_guide_to_tiered_storage_works() {
+    let (folder, commands) = (Folder::new(), commands_in("docs/tiered-storage.md"));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/clone.sh"));
+    folder.start("guide", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", private_address(3).to_string())).succeeds();
+}
+
+#[test]
 fn the_readme_works() {
     let (folder, address, network) = (Folder::new(), private_address(9).to_string(), network(1));
     let machine = format!("{network}9");

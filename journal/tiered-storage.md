@@ -1,0 +1,63 @@
+# Old records live in an object store, whose listing is the index
+
+## The problem
+
+Thirty days at 10 MB a second needed 117 TB of disks against 26 TB in a bucket, and a broker with 32 TB would take two days to rebuild. The brief has 40,000 partitions of 9 KB a second,
+so a segment takes 33 hours to fill, and uploading closed segments as Kafka does would free nothing.
+
+## Where the truth lives
+
+| Option | Verdict |
+|---|---|
+| Each replica logs a pointer to the newest manifest, and the leader trims once the in-sync set has synced it | This was the first plan. It adds a second thing to replicate, which every session, restart and election must merge: a disk can roll back a pointer without losing a record, and then win an election. And when all copies are lost, so is the way to the objects. |
+| The store decides, by conditional puts | A new leader could not tell its start without the store, and a rack's loss would cost 13,000 listings before any consumer could begin. |
+| **A few numbers for each partition in the metadata** | Chosen. The controller fences deposed leaders as it does for everything else. Every later leader has the numbers, since its election follows them in the same log, so "every in-sync replica knows" needs no message. |
+
+The price is a record for each upload and each expiry, which the controller gathers into at most 20 entries a second, and one for 40,000 partitions.
+`Log::start` stays the local start. So trimming is the deletion that replication already had, with a cap, and no message between replicas changed. New copies begin at the local start because they always began at `start`.
+
+## How an object is found
+
+| Option | Verdict |
+|---|---|
+| A manifest object for each upload | Twice the puts, garbage of its own, and rolled-back metadata points at a manifest that has been deleted. |
+| Each object ends with a skip list of earlier ones | One put and no garbage. But one missing object hides its neighbours, and a missing newest one stops all uploads. Every repair for that came down to listing the store. |
+| **Names sort by end offset, and say what the object holds** | Chosen: the repair is the only mechanism. One listing finds any offset. Each name has the greatest timestamp and the bytes before it, so a look-up by time bisects, and retention by size needs only the oldest name. |
+
+What a deposed leader or a lost answer leaves is then visible to readers, so the rule for choosing among objects carries the weight. It is the later upload, among those whose last record is of a reign that the log has.
+Nothing is ever deleted for being superfluous.
+
+## What the model found
+
+`testing/model/src/tiers.rs` has ten rules, and a test shows that each is needed. MODEL
+
+- The first rule for fitting was "the log has the object's last record". After a rollback of the metadata and a loss that ended inside an object, that object fitted nowhere, the gap was taken for an old deletion, and the only copy was deleted.
+  An object now counts as far as the log has its last reign, and a start never passes an offset that any object holds.
+- The first model withdrew an upload that failed its check. A real store may refuse that deletion. With the garbled object left in place, the choice by epoch alone could pick it, so names also number a run's uploads, and all behind a failed one are sent again.
+  The same change showed that an object which is found again after a rollback may never have been checked, and must free no further local copy.
+- A replica can have deleted more than its leader when tiering is turned on. That looks exactly like missing objects, and `Tier::local_before` tells the two apart.
+
+## Time
+
+A replica's records age by its own uptime, so that no wall clock can delete them early. An object outlives every replica. The metadata's age clock looked right, and is not: a broker that has just restarted reads it far lower than
+one that has run for months, so an object stamped by the first would look months old to the second. Each tier has its own clock instead, which only its leader advances. Followers count along, so that a change of leader loses nothing.
+
+## Turning it off
+
+It was first allowed while no partition had objects on record. Reading the code again showed that an upload which was never recorded would be found again when tiering was next turned on, and bring back whatever had been deleted meanwhile.
+Names could carry a metadata index to tell. Refusing removed a state from three files instead, and `remote.log.copy.disable` does what an operator wants of it.
+
+## What the simulator found
+
+A third of the seeds have a store, which fails, delays, loses answers, garbles uploads and loses objects amid their other faults.
+
+- Seeds 628 and 1213: the metadata forgot a topic whose logs were wholly trimmed. Nothing was left to set aside, so no alarm was raised. Such a log now leaves an empty file.
+- Seed 868: a replay of small objects ran at 90 records a second. An index never counted as read, so indexes filled the room for reading ahead, and the window was counted in bytes where the cost is in requests.
+
+## Speed
+
+FIGURES
+
+## Not built
+
+A scrub of old objects; reads of the store by followers; rewriting an object that DeleteRecords has cut; attaching the objects of a topic that the metadata has forgotten.
