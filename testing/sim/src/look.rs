@@ -15,6 +15,7 @@ pub struct Extent {
     /// Tombstones before this may be missing.
     pub purged: Offset,
     pub committed: Offset,
+    pub last_stable: Offset,
     pub last_epoch: Option<LeaderEpoch>,
     pub stamp: Option<LeaderEpoch>,
 }
@@ -47,7 +48,7 @@ impl Sim {
         let id = world.id_of(partition)?;
         let log = world.process(broker)?.data.replicas().log(id)?;
         let (start, end, purged, committed) = (log.start(), log.end(), log.purged(), log.committed());
-        Some(Extent { start, end, purged, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
+        Some(Extent { start, end, purged, committed, last_stable: log.last_stable(), last_epoch: log.last_epoch(), stamp: log.stamp() })
     }
 
     /// The offsets that a running broker knows it cannot read.

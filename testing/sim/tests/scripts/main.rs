@@ -42,6 +42,7 @@ mod slow_brokers;
 mod slowest_waits;
 mod stalls;
 mod starvation;
+mod transactions;
 mod transfers;
 mod upgrades;
 mod voters;

@@ -1,0 +1,116 @@
+//! Transactions through single faults. The clients' own checks find aborted reads and torn transactions.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_sim::{Cleanup, Flow, Setup, Sim, TopicPartition, TransactionalProducer, ms, script, secs};
+
+use crate::cast::*;
+
+const NAME: &str = "biller";
+
+async fn output(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> TopicPartition {
+    let partition = sim.create_partition(topic, replicas).await;
+    sim.dedicate_to_transactions(&partition, Cleanup::None);
+    partition
+}
+
+async fn producer(sim: &Sim, flow: Flow, timeout: Duration) -> TransactionalProducer {
+    let mut producer = sim.transactional_producer(NAME, flow);
+    producer.transaction_timeout = timeout;
+    producer.init().await.unwrap();
+    producer
+}
+
+/// Begins a transaction, with one record in each partition.
+async fn write(producer: &mut TransactionalProducer, partitions: &[TopicPartition]) {
+    producer.begin();
+    for partition in partitions {
+        producer.write(partition, &[(0, false)]).await.unwrap();
+    }
+}
+
+async fn read_to(sim: &Sim, partition: &TopicPartition, end: i64) {
+    let mut reader = sim.committed_reader(partition);
+    while reader.position < end {
+        reader.poll().await;
+    }
+}
+
+fn coordinator(sim: &Sim) -> BrokerId {
+    let image = sim.image();
+    image.partition(shoal_transactions::home_of(&image, NAME).unwrap()).unwrap().leader.unwrap()
+}
+
+#[test]
+fn the_loss_of_the_coordinators_rack_amid_markers_holds_no_reader_up_for_a_second() {
+    for flow in [Flow::Explicit, Flow::Implicit] {
+        script(Setup::of(6), async move |sim| {
+            let mut partitions = Vec::new();
+            for first in 0..3 {
+                let replicas = [0, 1, 2].map(|at| BrokerId((first + at) % 3 + 3));
+                partitions.push(output(sim, &format!("t{first}"), &replicas).await);
+            }
+            let mut producer = producer(sim, flow, secs(60)).await;
+            sim.sleep(secs(5)).await;
+            write(&mut producer, &partitions).await;
+            producer.commit().await.unwrap();
+            sim.rack_of(coordinator(sim)).into_iter().for_each(|broker| sim.cut_power(broker));
+            let is_stable = |it| sim.leader_of(it).and_then(|leader| sim.log_of(leader, it)).is_some_and(|log| log.last_stable == 2);
+            assert!(!partitions.iter().any(is_stable));
+            sim.expect(secs(1), "every marker is committed", || partitions.iter().all(is_stable)).await;
+            for partition in &partitions {
+                read_to(sim, partition, 2).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn an_acknowledged_commit_outlasts_a_blackout_before_any_marker_is_stored() {
+    for flow in [Flow::Explicit, Flow::Implicit] {
+        apart(async move |sim| {
+            let partitions = [output(sim, "one", &[A, B, C]).await, output(sim, "two", &[B, C, A]).await];
+            let mut producer = producer(sim, flow, secs(60)).await;
+            write(&mut producer, &partitions).await;
+            let position = producer.send_offset(&partitions[0], None, 1).await.unwrap();
+            producer.commit().await.unwrap();
+            sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+            sim.heal();
+            for partition in &partitions {
+                sim.within(FAILOVER, "the record is read", read_to(sim, partition, 2)).await;
+            }
+            assert_eq!(producer.position(&partitions[0]).await, Ok(position));
+        });
+    }
+}
+
+#[test]
+fn a_transaction_that_began_without_a_write_is_aborted_though_its_producer_and_its_coordinator_are_gone() {
+    apart(async |sim| {
+        let partitions = [output(sim, "t", &[A, B, C]).await];
+        let mut producer = producer(sim, Flow::Implicit, secs(2)).await;
+        write(&mut producer, &partitions).await;
+        producer.commit().await.unwrap();
+        sim.sleep(secs(3)).await;
+        write(&mut producer, &partitions).await;
+        sim.cut_power(coordinator(sim));
+        sim.within(FAILOVER + secs(6), "readers get past the transaction", read_to(sim, &partitions[0], 4)).await;
+        assert!(producer.commit().await.is_err());
+    });
+}
+
+#[test]
+fn retention_waits_for_an_open_transaction() {
+    apart(async |sim| {
+        let partitions = [sim.create_partition_with("t", &[A, B, C], &[("retention.ms", "500")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(60)).await;
+        write(&mut producer, &partitions).await;
+        let start = || sim.log_of(A, &partitions[0]).unwrap().start;
+        sim.expect_throughout(secs(10), "the record stays", || start() == 0).await;
+        producer.commit().await.unwrap();
+        sim.within(ms(100), "the record is read", read_to(sim, &partitions[0], 2)).await;
+        sim.expect(secs(10), "it expires", || start() == 2).await;
+    });
+}
