@@ -1,6 +1,6 @@
 """Every row, at its small size."""
 
-from backlogs import compacting, moving, reading, writing
+from backlogs import compacting, moving, reading, transacting, writing
 from backlogs.session import Row
 
 ROWS = {
@@ -32,4 +32,10 @@ ROWS = {
     "lines": Row("`shoal produce` and kcat write 200,000 lines", writing.lines, 200_000, 6),
     "lines-zones": Row("the same with zones 2 ms apart", writing.lines, 200_000, 6, ms=2),
     "lone": Row("a producer awaits each of 200 records, with zones 2 ms apart", writing.lone, 200, ms=2),
+    "commits": Row("10 s of one producer's transactions over three partitions", transacting.commits, 10, 3),
+    "commits-zones": Row("the same with zones 2 ms apart", transacting.commits, 10, 3, ms=2),
+    "commit-cost": Row("turns of 1 s at full speed, plain and in transactions of 100 ms", transacting.cost, 1, 3),
+    "commit-rack": Row(
+        "a rack loses power under 12 producers", transacting.rack_fails, 12, 9, brokers=9, floating_ips=True
+    ),
 }

@@ -54,13 +54,14 @@ class Row(NamedTuple):
     beside_writers: bool = True
     slow_reads: bool = False
     mixed: bool = False  # keys are uneven, and every segment has old values
+    floating_ips: bool = False
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
 
 
 def prepare() -> None:
     systems.prepare()
-    run("javac", "-proc:none", "-cp", systems.CLASSPATH, "-d", BUILT, HERE / "Client.java")
+    run("javac", "-proc:none", "-cp", systems.CLASSPATH, "-d", BUILT, HERE / "Client.java", HERE / "Transactions.java")
 
 
 class Client:
@@ -85,7 +86,8 @@ class Session:
 
     def __init__(self, system: str, row: Row, data: Path, logs: Path) -> None:
         self.system, self.row, self.is_kafka = system, row, system in systems.KAFKAS
-        self.cluster = (Zones if row.ms else Cluster)(system, {"brokers": row.brokers, "racks": 3}, data, logs)
+        shape = {"brokers": row.brokers, "racks": 3, "floating_ips": row.floating_ips}
+        self.cluster = (Zones if row.ms else Cluster)(system, shape, data, logs)
         self.brokers = self.cluster.brokers
         self.widths: dict[str, int] = {}
 
