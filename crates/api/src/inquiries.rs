@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::Moment;
 use shoal_coordinator::Ticket;
+use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::Image;
 use slab::Slab;
 
@@ -19,6 +20,9 @@ const MOST_BYTES_UNDER_WAY: usize = 64 << 20;
 const BYTES_A_POLL: usize = 4 << 20;
 /// Answers of this weight stand in a line of their own, so that heartbeats and commits do not wait for them.
 const LARGE_BYTES: usize = 256 << 10;
+
+/// No client sees this error. Its connection is closed instead, so that it asks again over a new one.
+pub(crate) const LEFT_CONNECTION: ErrorCode = ErrorCode::NetworkException;
 
 type Finish<A> = Box<dyn FnOnce(&Image, Vec<Result<A, Failure>>, Responder, &mut Connections) + Send>;
 
@@ -150,6 +154,12 @@ impl<A> Inquiries<A> {
     fn finish(&mut self, key: usize, image: &Image, connections: &mut Connections) {
         let Inquiry { to, answers, finish, bytes, .. } = self.open.remove(key);
         self.bytes -= bytes;
+        if answers
+            .values()
+            .any(|answer| answer.as_ref().is_err_and(|failure| failure.code == LEFT_CONNECTION))
+        {
+            return connections.close(to, "its producer has gone on over a newer connection");
+        }
         // Nobody could be charged for an answer to a client that has gone.
         if connections.origin(to.connection).is_some() {
             finish(image, answers.into_values().collect(), to, connections);

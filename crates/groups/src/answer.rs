@@ -94,6 +94,8 @@ pub enum Refusal {
     Busy,
     #[error("A later request has overtaken this one, which did nothing. Ask again.")]
     Crossed,
+    #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
+    LeftConnection,
     #[error("The group's id is empty or too long.")]
     InvalidGroupId,
     #[error("The group does not exist.")]

@@ -18,7 +18,8 @@ use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary, Ticket,
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
+    Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -129,7 +130,7 @@ impl Group {
                 self.pending.drop_if(cx, |_, id| partitions.contains(&id));
                 Ok(Answer::Done)
             }
-            Question::CommitInTransaction(caller, positions, producer, number) => {
+            Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }

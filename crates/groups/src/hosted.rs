@@ -9,8 +9,9 @@ use crate::coordinator::Shared;
 use crate::early_commits::EarlyCommits;
 use crate::fence::Fence;
 use crate::fenced::Fenced;
+use crate::producer_connections::ProducerConnections;
 use crate::shard::Shard;
-use crate::{Asked, Doubt, Refusal, TOPIC, Tick};
+use crate::{Asked, Doubt, Question, Refusal, TOPIC, Tick};
 
 /// The connections of that time may still hold commits that were meant for it.
 #[derive(Clone, Copy)]
@@ -24,6 +25,7 @@ pub struct Hosted {
     former: Option<FormerTerm>,
     /// All that is being loaded had been written by then.
     load_began: Tick,
+    producers: ProducerConnections,
     pub shard: Shard,
     pub early_commits: EarlyCommits,
     pub fenced: Fenced,
@@ -32,6 +34,13 @@ pub struct Hosted {
 impl Hosted {
     /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
     pub fn put<Name: AsRef<str> + Into<String>>(&mut self, world: &mut World, asked: Asked<Name>) -> usize {
+        if let Question::CommitInTransaction(.., transaction) = asked.question
+            && !transaction.has_own_epoch
+            && !self.producers.admit(transaction.producer.id, asked.sender.opened)
+        {
+            world.shared.answers.push_back((asked.ticket, Err(Refusal::LeftConnection)));
+            return 0;
+        }
         let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));
         let Some(doubt) = found.reduce(Doubt::and) else { return self.shard.handle(world, asked) };
         // A deletion and a commit have crossed while the first of them waited, and a client is asked only once.
@@ -54,12 +63,13 @@ impl shoal_coordinator::Shard for Hosted {
 
     fn new(shared: &mut Shared, _: Moment, term: Term) -> Self {
         let (former, load_began) = (shared.former_terms.get(&term.id).copied(), shared.tick.advance());
-        let (early_commits, fenced) = Default::default();
-        Self { former, load_began, shard: Shard::new(term.id, load_began), early_commits, fenced }
+        let (producers, early_commits, fenced) = Default::default();
+        Self { former, load_began, producers, shard: Shard::new(term.id, load_began), early_commits, fenced }
     }
 
     /// What was committed after our former term is later than all that was meant for that term.
     fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        self.producers.forget_until(self.load_began);
         let overtaken = self.former.filter(|term| term.epoch < written_in);
         let fence = Fence::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default());
         self.shard.restore(key, value, fence)

@@ -20,6 +20,7 @@ mod hosted;
 mod limits;
 mod offsets;
 mod pending;
+mod producer_connections;
 mod question;
 mod record;
 mod shard;
@@ -36,6 +37,8 @@ pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use fence::{Doubt, Sender, Tick};
 pub use limits::LONGEST_NOTE;
-pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync};
+pub use question::{
+    Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
+};
 pub use shoal_coordinator::{PARTITIONS, Ticket};
 pub use topic::{TOPIC, creation, home_of};

@@ -40,8 +40,7 @@ pub enum Question {
     Beat(Beat),
 
     Commit(Caller, BTreeMap<PartitionId, Position>),
-    /// In the producer's transaction of this number, whose coordinator has permitted it.
-    CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, ProducerEpoch, u64),
+    CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, Transaction),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
@@ -54,6 +53,15 @@ impl Question {
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::CommitInTransaction(..))
     }
+}
+
+/// One whose coordinator has permitted the commit.
+#[derive(Clone, Copy, Debug)]
+pub struct Transaction {
+    pub producer: ProducerEpoch,
+    pub number: u64,
+    /// Whether the producer's other transactions have other epochs (KIP-890).
+    pub has_own_epoch: bool,
 }
 
 /// Who a client says it is. The default is an outsider, such as a tool.

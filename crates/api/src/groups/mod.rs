@@ -23,6 +23,7 @@ use shoal_metadata::{Image, ResourceKind};
 use crate::Api;
 use crate::failure::Failure;
 use crate::handler::Call;
+use crate::inquiries::LEFT_CONNECTION;
 use crate::security::Rights;
 use crate::topics::by_topic;
 
@@ -85,6 +86,7 @@ impl From<Refusal> for Failure {
         let code = match refusal {
             Refusal::NotCoordinator => ErrorCode::NotCoordinator,
             Refusal::Loading | Refusal::Busy | Refusal::Crossed => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,
             Refusal::NotEmpty => ErrorCode::NonEmptyGroup,

@@ -14,14 +14,11 @@ use shoal_transactions::{Answer, Asked, Coordinator, Question, Refusal};
 use crate::connections::Connections;
 use crate::failure::Failure;
 use crate::handler::Call;
-use crate::inquiries::Inquiries;
+use crate::inquiries::{Inquiries, LEFT_CONNECTION};
 use crate::{Api, ConnectionId};
 
 pub(crate) use offsets::{OffsetPermits, offsets_committed};
 pub(crate) use producing::added;
-
-/// No client sees this error. Its connection is closed instead, so that it asks again over a new one.
-const LEFT_CONNECTION: ErrorCode = ErrorCode::NetworkException;
 
 #[derive(Default)]
 pub(crate) struct Transactions {
@@ -110,9 +107,6 @@ impl Api {
                 let (code, producer) = match answers.remove(0).map_err(|failure| failure.code) {
                     Ok(Answer::Producer(producer)) => (0, producer),
                     Ok(other) => unreachable!("a producer is told {other:?}"),
-                    Err(LEFT_CONNECTION) => {
-                        return connections.close(to, "its producer has gone on over a newer connection");
-                    }
                     Err(ErrorCode::ProducerFenced) if to.header.version < says_fenced_since => {
                         (ErrorCode::InvalidProducerEpoch.code(), NO_PRODUCER)
                     }

@@ -10,7 +10,7 @@ use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
     TransactionMessage, mark,
 };
-use shoal_groups::{Caller, Committed, Question, TransactionNotice};
+use shoal_groups::{Caller, Committed, Question, Transaction, TransactionNotice};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
 use shoal_kafka_codec::messages::txn_offset_commit_response::{
@@ -216,7 +216,11 @@ impl Api {
             Ruling::Permit { number, .. }
                 if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
             {
-                let question = Question::CommitInTransaction(caller, positions, producer, number);
+                let Some(fence) = self.connections.fence(to.connection) else { return };
+                self.groups.sender = fence.sender(to.connection);
+                let transaction =
+                    Transaction { producer, number, has_own_epoch: to.header.version >= ADDS_SINCE };
+                let question = Question::CommitInTransaction(caller, positions, transaction);
                 let call = Call { now, replicas, to };
                 return self
                     .groups

@@ -21,4 +21,5 @@ mod requests;
 mod retries;
 mod rights;
 mod samples;
+mod transaction_coordinator;
 mod versions;

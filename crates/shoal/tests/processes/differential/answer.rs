@@ -20,7 +20,8 @@ const IGNORED: [&str; 12] = [
     "unknown_tagged_fields",
 ];
 /// Of these it counts only whether they are there.
-const OPAQUE: [&str; 5] = ["topic_id", "member_id", "leader", "session_id", "log_append_time_ms"];
+const OPAQUE: [&str; 6] =
+    ["transaction_start_time_ms", "topic_id", "member_id", "leader", "session_id", "log_append_time_ms"];
 const ABSENT: [&str; 5] = ["00000000-0000-0000-0000-000000000000", "\"\"", "None", "0", "-1"];
 
 /// Every value under each field's name. Lists are sorted first, since the protocol promises no order.

@@ -11,6 +11,7 @@ mod quotas;
 mod records;
 #[path = "../../../../api/tests/api/samples.rs"]
 mod samples;
+mod transactions;
 
 use std::collections::BTreeSet;
 
@@ -25,7 +26,9 @@ const DOCUMENT: &str = include_str!("../../../../../docs/compatibility.md");
 
 fn interview(address: String) -> Vec<(String, Answer)> {
     let mut probe = Probe::new(address);
-    for script in [records::script, groups::script, access::script, admin::script, quotas::script] {
+    for script in
+        [records::script, groups::script, transactions::script, access::script, admin::script, quotas::script]
+    {
         script(&mut probe);
     }
     probe.answers

@@ -28,7 +28,7 @@ fn batch(times: &[i64], bytes: usize, codec: Codec, sequence: Option<Sequence>) 
     builder.finish(codec, sequence).to_vec()
 }
 
-fn produce(topic: &'static str, index: i32, records: impl Into<Bytes>) -> ProduceRequest {
+pub fn produce(topic: &'static str, index: i32, records: impl Into<Bytes>) -> ProduceRequest {
     of(|it: &mut ProduceRequest| {
         (it.acks, it.timeout_ms, add(&mut it.topic_data).name) = (-1, 10_000, named(topic));
         let partition = add(&mut it.topic_data[0].partition_data);
