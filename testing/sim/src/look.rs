@@ -48,7 +48,15 @@ impl Sim {
         let id = world.id_of(partition)?;
         let log = world.process(broker)?.data.replicas().log(id)?;
         let (start, end, purged, committed) = (log.start(), log.end(), log.purged(), log.committed());
-        Some(Extent { start, end, purged, committed, last_stable: log.last_stable(), last_epoch: log.last_epoch(), stamp: log.stamp() })
+        Some(Extent {
+            start,
+            end,
+            purged,
+            committed,
+            last_stable: log.last_stable(),
+            last_epoch: log.last_epoch(),
+            stamp: log.stamp(),
+        })
     }
 
     /// The offsets that a running broker knows it cannot read.

@@ -56,7 +56,11 @@ fn the_loss_of_the_coordinators_rack_amid_markers_holds_no_reader_up_for_a_secon
             write(&mut producer, &partitions).await;
             producer.commit().await.unwrap();
             sim.rack_of(coordinator(sim)).into_iter().for_each(|broker| sim.cut_power(broker));
-            let is_stable = |it| sim.leader_of(it).and_then(|leader| sim.log_of(leader, it)).is_some_and(|log| log.last_stable == 2);
+            let is_stable = |it| {
+                sim.leader_of(it)
+                    .and_then(|leader| sim.log_of(leader, it))
+                    .is_some_and(|log| log.last_stable == 2)
+            };
             assert!(!partitions.iter().any(is_stable));
             sim.expect(secs(1), "every marker is committed", || partitions.iter().all(is_stable)).await;
             for partition in &partitions {
@@ -95,7 +99,8 @@ fn a_transaction_that_began_without_a_write_is_aborted_though_its_producer_and_i
         sim.sleep(secs(3)).await;
         write(&mut producer, &partitions).await;
         sim.cut_power(coordinator(sim));
-        sim.within(FAILOVER + secs(6), "readers get past the transaction", read_to(sim, &partitions[0], 4)).await;
+        sim.within(FAILOVER + secs(6), "readers get past the transaction", read_to(sim, &partitions[0], 4))
+            .await;
         assert!(producer.commit().await.is_err());
     });
 }
