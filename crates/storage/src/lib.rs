@@ -46,7 +46,7 @@ pub use limits::Limits;
 pub use log::{
     Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
     OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
-    Transactions,
+    Transactions, Vintage,
 };
 pub use reads::Reader;
 pub use repair::Patch;

@@ -30,9 +30,12 @@ mod lost_answers;
 mod missing_metadata;
 mod quotas;
 mod retention;
+#[path = "../../../bucket/tests/s3/mod.rs"]
+mod s3;
 mod settings;
 mod sockets;
 mod streams;
+mod tiered;
 mod tls;
 mod tools;
 mod topics;

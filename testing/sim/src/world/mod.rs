@@ -8,6 +8,7 @@ mod drives;
 mod late_messages;
 mod machine;
 mod network;
+mod object_store;
 mod operator;
 mod ports;
 mod starvation;
@@ -32,6 +33,8 @@ pub(crate) use self::machine::{Machine, Process};
 pub(crate) use self::network::address_of;
 pub use self::network::{Cut, Weather};
 use self::network::{Network, Packet};
+use self::object_store::Bucket;
+pub use self::object_store::StoreWeather;
 pub use self::starvation::Starvation;
 pub(crate) use self::streams::Socket;
 use self::streams::Streams;
@@ -67,6 +70,8 @@ pub struct Setup {
     pub largest_frame: usize,
     /// Of the binary that every machine has at first. The cluster begins at the newest.
     pub versions: shoal_base::Versions,
+    /// Whether the brokers are given an object store.
+    pub has_object_store: bool,
 }
 
 impl Setup {
@@ -85,6 +90,7 @@ impl Setup {
             strangers_addresses: 2,
             largest_frame: shoal_node::LARGEST_FRAME,
             versions: shoal_base::Versions::SUPPORTED,
+            has_object_store: false,
         }
     }
 }
@@ -119,6 +125,8 @@ enum Event {
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
     LateMessage(BrokerId, Box<(shoal_base::Sender, shoal_base::TransactionMessage)>),
+    /// For that start of the broker.
+    ObjectStore(BrokerId, u64, Box<object_store::Step>),
     Init,
     Inspect,
 }
@@ -135,6 +143,7 @@ pub(crate) struct World {
     pub addresses: Addresses,
     /// Of the messages about transactions. It is no fault, so healing does not end it.
     pub late_share: f64,
+    pub bucket: Bucket,
     pub checks: Checks,
     pub tally: Tally,
     pub awaited: Vec<(Cue, TaskId)>,
@@ -159,6 +168,7 @@ impl World {
             streams: Streams::default(),
             addresses: Addresses::new(setup.brokers),
             late_share: 0.0,
+            bucket: Bucket::default(),
             checks: Checks::new(setup.brokers),
             tally: Tally::default(),
             awaited: Vec::new(),
@@ -219,10 +229,12 @@ impl World {
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::LateMessage(to, late) => self.deliver_late(to, *late),
                 Event::AddressJob(step) => self.advance_address_job(step),
+                Event::ObjectStore(broker, start, step) => self.take_step_at_store(broker, start, *step),
                 Event::Init => self.run_init(),
                 Event::Inspect => {
                     self.check_trusted_replicas();
                     self.check_starts();
+                    self.check_object_alarms();
                     self.check_liveness();
                     self.check_fairness();
                     self.after(INSPECT_EVERY, Event::Inspect);
