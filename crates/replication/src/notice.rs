@@ -44,6 +44,8 @@ pub enum Refusal {
     OutOfOrderSequence,
     #[error("the producer has a newer epoch")]
     StaleProducerEpoch,
+    #[error("the producer has a transaction open, and the batch is not transactional")]
+    OutsideTransaction,
     #[error("the producer's state was evicted, and the batch may have been stored before")]
     EvictedProducer,
 }

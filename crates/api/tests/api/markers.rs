@@ -10,7 +10,7 @@ use shoal_kafka_codec::messages::{
 };
 use shoal_metadata::{Partition, Record, Topic};
 use shoal_records::{Codec, marker_of};
-use shoal_replication::Inquiry;
+use shoal_replication::{Inquiry, Waiter};
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster, partition, registration};
@@ -246,6 +246,32 @@ fn a_transactional_batch_needs_version_10_and_a_transactional_id() {
     assert_eq!(old.outcome(write), Some(Err(ErrorCode::InvalidRecord)));
     let nameless = cluster().write(0, &transactional(0, 0));
     assert_eq!(nameless.error_code, ErrorCode::TransactionalIdAuthorizationFailed.code());
+}
+
+#[test]
+fn a_producer_with_an_open_transaction_may_write_nothing_else() {
+    let mut cluster = cluster();
+    cluster.begin(0, 0, permit(1));
+    let plain = batch(&[1], 5, Codec::None, Some(Sequence { producer: ID, epoch: 0, first: 1, last: 1 }));
+    assert_eq!(cluster.write(0, &plain).error_code, ErrorCode::InvalidTxnState.code());
+}
+
+#[test]
+fn a_partition_with_too_many_aborted_transactions_refuses_a_new_one_at_once() {
+    /// The API drops the outcome of a marker that it does not await.
+    const UNHEARD: Waiter = Waiter(1 << 61 | 1 << 20);
+    let mut cluster = cluster();
+    for first in 0..500_000 {
+        let (now, replicas) = (cluster.now, &mut cluster.brokers[0].replicas);
+        replicas.append(now, partition(0), transactional(0, first), UNHEARD).unwrap();
+        replicas.append_marker(now, partition(0), marker(0, first as u64 + 1, false), UNHEARD).unwrap();
+        if first % 1000 == 999 {
+            cluster.settle();
+        }
+    }
+    let write = cluster.offer(11, 0, 500_000);
+    assert_eq!(cluster.outcome(write), Some(Err(ErrorCode::PolicyViolation)));
+    assert_eq!(cluster.write(0, &small()).base_offset, 1_000_000);
 }
 
 #[test]

@@ -174,6 +174,7 @@ impl Leader {
                 cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
             }
             SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
+            SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }
         Ok(())

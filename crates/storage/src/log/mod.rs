@@ -206,6 +206,11 @@ impl Log {
     pub fn check_replacement(&self, header: BatchHeader<'_>) -> SequenceCheck {
         match header.sequence() {
             None => SequenceCheck::Next,
+            Some(Sequence { producer, .. })
+                if !header.is_transactional() && self.state.transactions.is_open_for(producer) =>
+            {
+                SequenceCheck::OutsideTransaction
+            }
             Some(sequence) if self.state.producers.is_unknowable(sequence, header.base_timestamp()) => {
                 mark!("storage: a batch may be an evicted producer's retry");
                 SequenceCheck::Unknowable

@@ -39,6 +39,8 @@ pub enum SequenceCheck {
     },
     OutOfOrder,
     StaleEpoch,
+    /// The producer has a transaction open, and the batch is not of it.
+    OutsideTransaction,
     /// The producer's state was evicted, and the batch may be one that the log has already taken or passed.
     Unknowable,
 }

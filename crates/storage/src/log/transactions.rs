@@ -4,7 +4,7 @@
 //! may be evicted, and a log that has never held a transaction has none of it.
 //!
 //! Compaction leaves enough for a copy to learn it again: the headers of aborted batches and all markers until they are purged,
-//! and each producer's last marker for as long as it is remembered. Whatever lies before [`Log::purged`] was committed.
+//! and each producer's last marker while it is remembered. Whatever lies before [`Log::purged`] was committed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,7 +17,7 @@ use shoal_records::marker_of;
 use super::{Log, State};
 
 /// Beyond those of open transactions. To forget one is safe: see [`Transactions::may_have_forgotten`].
-const MOST_LAST_MARKERS: Threshold<usize> = threshold!("storage: last markers that a log remembers", 4096, 1);
+const MOST_LAST_MARKERS: Threshold<usize> = threshold!("storage: last markers that a log remembers", 256, 1);
 
 /// The batches of one producer from `first` up to an abort marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +135,10 @@ impl Transactions {
         marker.number > self.last_number(marker.producer.id) && !self.fences(marker.producer)
     }
 
+    pub fn aborted_count(&self) -> usize {
+        self.aborted.len()
+    }
+
     /// Roughly the memory that it takes, which is more than its encoding does.
     pub fn bytes(&self) -> u64 {
         64 * (self.open.len() + self.last_markers.len() + 2 * self.endings.len() + self.aborted.len()) as u64
@@ -230,6 +234,10 @@ impl SharedTransactions {
 
     pub fn get(&self) -> &Transactions {
         self.0.as_deref().unwrap_or(&NONE)
+    }
+
+    pub(super) fn is_open_for(&self, producer: i64) -> bool {
+        self.0.as_ref().is_some_and(|it| it.open.contains_key(&producer))
     }
 
     #[inline]

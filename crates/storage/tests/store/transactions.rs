@@ -212,8 +212,8 @@ fn a_log_that_forgets_a_last_marker_says_so_and_keeps_those_of_open_transactions
     write(&mut rig, Some(0), 0, Some(0));
     end(&mut rig, 1, true);
     assert!(!rig.log().transactions().may_have_forgotten(9999, 1));
-    (2..5000).for_each(|id| _ = end(&mut rig, id, true));
+    (2..500).for_each(|id| _ = end(&mut rig, id, true));
     let transactions = rig.log().transactions();
-    assert_eq!((transactions.last_markers().len(), transactions.last_number(0)), (4097, 1));
+    assert_eq!((transactions.last_markers().len(), transactions.last_number(0)), (257, 1));
     assert!(transactions.may_have_forgotten(1, 3));
 }

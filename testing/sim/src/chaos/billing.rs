@@ -1,7 +1,8 @@
 //! Applications that turn numbered inputs into records, exactly once, while a storm rages.
 //!
 //! Each transaction writes to a few partitions, and commits its group's offset. Applications crash at any step, or are taken for
-//! dead and go on as zombies. One topic keeps everything, one is compacted, and one soon deletes.
+//! dead and go on as zombies. One topic keeps everything, one is compacted, and one soon deletes. The first and the last
+//! may be tiered.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -83,6 +84,11 @@ impl Billing {
             sim.spawn(async move |sim| read(&sim, &partition).await)
         };
         let mut others = Vec::from_iter(outputs.iter().map(read));
+        let mut topics = Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| &**it != "table"));
+        topics.dedup();
+        for topic in topics.into_iter().filter(|_| sim.world().setup.has_object_store && dice.chance(0.4)) {
+            others.push(sim.spawn(async move |sim| super::tiers::enable(&sim, &topic).await));
+        }
         let first = applications[0].clone();
         others.extend(dice.chance(0.6).then(|| sim.spawn(async move |sim| reassign(&sim, &first).await)));
         sim.sleep(dice.up_to(secs(2))).await;

@@ -41,7 +41,7 @@ pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
 pub use transactions::Cleanup;
-pub(crate) use transactions::{Progress, TransactionId};
+pub(crate) use transactions::{Inits, Progress, TransactionId};
 
 use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;

@@ -24,6 +24,15 @@ pub struct Transactions {
     continued: BTreeMap<(Rc<str>, Option<TransactionId>), TransactionId>,
     /// By group: the committed transaction that has come furthest in the input.
     furthest: BTreeMap<Rc<str>, TransactionId>,
+    /// By transactional id.
+    pub inits: BTreeMap<Rc<str>, Inits>,
+}
+
+/// Each InitProducerId that was sent may take effect at any time, unless it has been answered.
+#[derive(Clone, Copy, Default)]
+pub struct Inits {
+    pub sent: u32,
+    pub answered: u32,
 }
 
 struct Transaction {

@@ -15,7 +15,7 @@ use shoal_records::{BatchBuilder, Codec};
 use tracing::debug;
 
 use super::coordinator::{Coordinator, GROUP, TRANSACTION};
-use crate::check::{Progress, TransactionId};
+use crate::check::{Inits, Progress, TransactionId};
 use crate::clients::routing::Route;
 use crate::clients::samples::{add, of};
 use crate::clients::{outcome, text};
@@ -47,6 +47,8 @@ pub struct TransactionalProducer {
     routes: BTreeMap<TopicPartition, Route>,
     sequences: BTreeMap<TopicPartition, i32>,
     transaction: TransactionId,
+    /// How many had been sent with ours, if none could still take effect after it.
+    last_init: Option<u32>,
     added: BTreeSet<TopicPartition>,
 }
 
@@ -66,6 +68,7 @@ impl Sim {
             routes,
             sequences,
             transaction: 0,
+            last_init: None,
             added,
         }
     }
@@ -100,9 +103,20 @@ impl TransactionalProducer {
             .with_transaction_timeout_ms(self.transaction_timeout.as_millis() as i32)
             .with_producer_id(self.me().id.into())
             .with_producer_epoch(self.me().epoch);
-        let answer = self.coordinator.call(&request, 4, |it| it.error_code).await?;
+        let before = self.count_inits(1, 0);
+        let answer = self.coordinator.call(&request, 4, |it| it.error_code).await;
+        self.count_inits(self.coordinator.attempts - 1, 1);
+        self.last_init = (before.sent == before.answered).then_some(before.sent + 1);
+        let answer = answer?;
         self.go_on_as(answer.producer_id.0, answer.producer_epoch);
         Ok(())
+    }
+
+    /// Returns the counts from before.
+    fn count_inits(&self, sent: u32, answered: u32) -> Inits {
+        let world = &mut *self.sim.world();
+        let inits = world.checks.transactions.inits.entry(self.name.clone()).or_default();
+        std::mem::replace(inits, Inits { sent: inits.sent + sent, answered: inits.answered + answered })
     }
 
     /// The group's stable offset. `Err` if it may have expired, so that nothing says where to go on.
@@ -280,6 +294,7 @@ impl TransactionalProducer {
         let id = self.transaction;
         self.sim.world().checks.transactions.send_commit(id);
         let outcome = self.end(true).await;
+        let may_have_successor = self.last_init != Some(self.count_inits(0, 0).sent);
         let world = &mut *self.sim.world();
         match outcome {
             Ok(()) => {
@@ -294,8 +309,8 @@ impl TransactionalProducer {
                 );
                 world.give_cue(Cue::WriteAcknowledged);
             }
-            // An earlier attempt may have committed it, and a successor's transactions have taken its place on record since.
-            Err(_) if self.coordinator.attempts > 1 => {}
+            // An earlier attempt may have committed it, and a successor or the id's expiry have taken that off the record.
+            Err(error) if self.coordinator.attempts > 1 && (may_have_successor || error == ResponseError::InvalidProducerIdMapping) => {}
             Err(error) => {
                 world.checks.transactions.aborted(id, || format!("its commit is refused with {error:?}"))
             }
