@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (300)
+## Fixed (301)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -48,22 +48,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
   [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
   [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
-  [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
-  [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md),
-  [json-mangles-bytes](json-mangles-bytes.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md), [long-key-refused](long-key-refused.md),
-  [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
-  [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
-  [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
-  [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
-  [quota-refuses-writes](quota-refuses-writes.md), [recreated-for-producer](recreated-for-producer.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [restart-forgets-damage](restart-forgets-damage.md),
-  [restore-strands-consumers](restore-strands-consumers.md), [right-password-called-wrong](right-password-called-wrong.md),
-  [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md),
-  [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md),
-  [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
-  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
-  [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
+  [force-understates-loss](force-understates-loss.md), [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md),
+  [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md),
+  [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
+  [long-key-refused](long-key-refused.md), [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md),
+  [new-disk-false-alarm](new-disk-false-alarm.md), [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md),
+  [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md), [old-folder-restamped](old-folder-restamped.md),
+  [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
+  [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md), [quota-refuses-writes](quota-refuses-writes.md),
+  [recreated-for-producer](recreated-for-producer.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-strands-consumers](restore-strands-consumers.md),
+  [right-password-called-wrong](right-password-called-wrong.md), [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md),
+  [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
+  [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md),
+  [status-misjudges-damage](status-misjudges-damage.md), [unawaited-write-dropped](unawaited-write-dropped.md),
+  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
+  [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
   [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
@@ -157,9 +158,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (9)
+## There was no time for these (8)
 
-- **Wrong answers:** [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md).
 - **Crashes and hangs:** [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),

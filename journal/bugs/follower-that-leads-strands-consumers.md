@@ -1,10 +1,6 @@
 # follower-that-leads-strands-consumers
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A librdkafka consumer (2.16.2) with `client.rack` can stop reading a partition, with no error, when the follower that it reads from becomes the leader, as after any restart. It goes on at the next change of leader. Nothing is lost. The case `follower-that-leads-strands-consumers` is expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check, in the audit (seed 510004).
 
@@ -18,3 +14,6 @@
 4. The old leader answers NOT_LEADER_OR_FOLLOWER. The client takes it for a preferred replica, and no metadata moves it.
 
 librdkafka's [pull request 5593](https://github.com/confluentinc/librdkafka/pull/5593) describes steps 3 and 4.
+
+**The fix.** A broker that does not lead, and is not in the consumer's rack, answers a fetch that carries the current epoch with no error and the leader as the preferred replica.
+The client follows that, whatever it believes of metadata. Leaving out the hint of step 1 would have avoided this one race, but healed no client that had got there in another way.

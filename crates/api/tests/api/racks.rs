@@ -75,3 +75,13 @@ fn a_setting_brings_all_consumers_back_to_their_leaders() {
     let outcomes = [0, 1].map(|broker| first_read(&mut cluster, broker, "rack1", 0));
     assert_eq!(outcomes, [Outcome::Served, Outcome::Refused]);
 }
+
+#[test]
+fn one_that_knows_the_leader_and_yet_asks_a_follower_in_another_rack_is_sent_to_the_leader() {
+    let mut cluster = with_two_records();
+    let mut request = fetch(&[(0, 0)]).with_rack_id("rack0".into());
+    request.topics[0].partitions[0].current_leader_epoch = 0;
+    let client = cluster.connect(1);
+    let answer = &cluster.call(client, 17, &request).responses[0].partitions[0];
+    assert_eq!((answer.error_code, answer.preferred_read_replica.0), (0, 0));
+}

@@ -259,6 +259,16 @@ impl Cursor {
             Some(ErrorCode::NotLeaderOrFollower) if matches!(terms.whereabouts, Whereabouts::Here) => {
                 self.examine_as_follower(cx, id, part, terms.arrival)?
             }
+            // The consumer knows who leads, and we are not in its rack, so it is here by a mistake of its own.
+            // librdkafka makes one, and would take an error for old news and ask here for ever.
+            Some(ErrorCode::NotLeaderOrFollower)
+                if matches!(terms.whereabouts, Whereabouts::Rack(_))
+                    && let Some((leader, epoch)) = cx.replicas.leader_of(id)
+                    && epoch.0 == self.epoch =>
+            {
+                part.preferred_replica = Some(leader);
+                return Ok(Progress::Answered);
+            }
             Some(error) => return Err(error),
         };
         if let Whereabouts::Rack(rack) = &terms.whereabouts
