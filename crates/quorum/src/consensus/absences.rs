@@ -51,6 +51,11 @@ pub fn advise_going_on(missing: &[BrokerId]) -> String {
 }
 
 impl Consensus {
+    /// Whether another voter has said that it cannot write.
+    pub(super) fn is_stuck(&self, id: BrokerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.stuck_since.is_some())
+    }
+
     /// A voter that cannot write is as good as absent.
     fn last_present(&self, id: BrokerId) -> Option<Moment> {
         self.peers.get(&id).map(|peer| peer.stuck_since.unwrap_or(peer.heard))
@@ -178,9 +183,8 @@ impl Consensus {
                  that only the missing ones hold"
             ),
         };
-        let is_stuck = |id: &&BrokerId| self.peers.get(id).is_some_and(|it| it.stuck_since.is_some());
         let stuck = String::from_iter(
-            missing.iter().filter(is_stuck).map(|id| format!(" (the disk of {id} hangs or is full)")),
+            missing.iter().filter(|&&id| self.is_stuck(id)).map(|id| format!(" (the disk of {id} hangs or is full)")),
         );
         Some(format!("voters {} to return{stuck}, because {why}; {advice}", listed(missing)))
     }

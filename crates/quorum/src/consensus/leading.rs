@@ -153,7 +153,24 @@ impl Consensus {
     }
 
     pub(super) fn needs_no_excuses(&self, now: Moment) -> bool {
-        self.electorate(&[]).is_enough(&self.followers(now, &self.voters, LATELY))
+        self.electorate(&[]).is_enough(&self.writing_followers(now))
+    }
+
+    /// A voter that cannot write still answers heartbeats, so we would keep the office and commit nothing. Only
+    /// voters without a leader note an absence, which an operator can then excuse.
+    fn lacks_only_an_excuse(&self, now: Moment) -> bool {
+        let stuck = Vec::from_iter(self.voters.iter().copied().filter(|&id| self.is_stuck(id)));
+        let suffice_without = |gone: &[BrokerId]| self.electorate(gone).is_enough(&self.writing_followers(now));
+        !stuck.is_empty()
+            && self.is_confirmed(now)
+            && !suffice_without(&self.gone())
+            && suffice_without(&[self.gone(), stuck].concat())
+    }
+
+    fn writing_followers(&self, now: Moment) -> Vec<Vote> {
+        let mut followers = self.followers(now, &self.voters, LATELY);
+        followers.retain(|vote| !self.is_stuck(vote.from));
+        followers
     }
 
     /// Those of these voters that have answered us lately, with ourselves. None unless we lead.
@@ -225,7 +242,7 @@ impl Consensus {
         if is_beat && !self.has_gone_unanswered(now, IGNORED) {
             self.drive(now, |raft| raft.ping());
         }
-        if self.has_gone_unanswered(now, ABANDONED) {
+        if self.has_gone_unanswered(now, ABANDONED) || self.lacks_only_an_excuse(now) {
             return self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
         }
         if !self.is_willing(now) {

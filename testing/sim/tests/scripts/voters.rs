@@ -201,3 +201,28 @@ fn a_take_over_gives_out_no_producer_id_of_a_lost_registration_again() {
         ask_for_ids().await;
     });
 }
+
+/// Seed 140031641 of e89a9c4e. A voter whose disk hangs still answers heartbeats, but no entry is committed with it.
+#[test]
+fn restarted_voters_go_on_without_one_whose_disk_hangs() {
+    for hangs_after_voting in [false, true] {
+        for way in Way::BOTH {
+            script(Setup::of(5), async move |sim| {
+                let [others @ .., hung] = voters::<5>(sim).await;
+                way.prepare(sim).await;
+                // Every disk is to know that the setting is committed.
+                sim.sleep(secs(2)).await;
+                blackout(sim);
+                sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+                if hangs_after_voting {
+                    sim.slow_disk(hung, Drive::Metadata, ms(50));
+                    let has_won = |&it: &BrokerId| others.iter().all(|&of| sim.belief_of(it).reach_of(of).is_some());
+                    sim.expect(FAILOVER, "one is elected", || others.iter().any(has_won)).await;
+                }
+                sim.hang_disk(hung, Drive::Metadata);
+                let goes_on = async { while !try_create(sim, others[0], "t", secs(3)).await { sim.sleep(ms(100)).await } };
+                sim.within(FAILOVER, "the others decide again", goes_on).await;
+            });
+        }
+    }
+}
