@@ -63,7 +63,9 @@ fn a_write_to_a_replica_that_the_restored_metadata_never_knew_raises_an_alarm() 
         let (partition, mut producer) = written(sim, "t", &[A]).await;
         let backups = back_up(sim);
         sim.reassign(&partition, Some(&[B])).await.unwrap();
-        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        let knows_of_b = || leader_in(&sim.image_of(A).unwrap(), &partition) == Some(B);
+        sim.expect(FAILOVER, "A takes no more writes", knows_of_b).await;
+        sim.sleep(ms(100)).await;
         assert_eq!(producer.write().await, 1);
         blackout(sim);
         sim.waive_all();
