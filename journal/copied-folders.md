@@ -23,6 +23,8 @@ remembers later decisions, meaning rolled-back devices. That is also every resto
 
 **Cost.** Moving every voter's folder at once needs a command, also for a cluster of one. `shoal up` runs it, and takes copies for backups. A device that is rolled back has no new files, and [cannot be told from a power cut](bugs/rollback-unseen.md).
 
+The same holds for [logs that are copied without the voters' metadata](bugs/copied-logs-pass-for-moved.md).
+
 ## A copy beside the original
 
 | Option | |

@@ -908,8 +908,15 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | Not yet checked. |
+| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | The old premise was wrong, and the new assertions are as strict. But one case was lost: a wiped broker that returns before the failover, and then loses power. `a_wiped_copy_that_returns_before_a_failover_is_not_lost_with_the_power` has it now. (An independent check, by reading, which did not see that test.) |
 | `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bugs/narrow-link-is-found-late.md).** | Not yet checked. |
+
+## Copied logs that may be backups
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | Not yet checked. It is weaker by that case, in which the leader came at the price of a silent loss. |
+| The seeds' disaster of copied logs | Every acknowledged record that is no longer served now needs an alarm. Before, only one that a disk still knew to be committed did. | Not yet checked. It only adds a demand. |
 
 ## What we learnt
 

@@ -3,18 +3,19 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (300)
+## Fixed (304)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [commit-to-old-topic](commit-to-old-topic.md),
-  [crossed-list-changes](crossed-list-changes.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md),
-  [damage-destroys-the-rest](damage-destroys-the-rest.md), [damage-outlives-its-record](damage-outlives-its-record.md),
-  [damaged-single-copy](damaged-single-copy.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
-  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
-  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
-  [file-system-reports-corruption](file-system-reports-corruption.md), [force-takes-the-shorter](force-takes-the-shorter.md),
-  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [crossed-list-changes](crossed-list-changes.md),
+  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
+  [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
+  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
+  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
+  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
+  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
+  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
@@ -73,21 +74,22 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
   [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
-  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md), [full-reads](full-reads.md),
-  [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
-  [hung-leader-elected-again](hung-leader-elected-again.md), [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md),
-  [lone-successor-never-compacts](lone-successor-never-compacts.md), [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md),
-  [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
-  [many-batches-of-one-producer](many-batches-of-one-producer.md), [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md),
-  [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
-  [nobody-freezes](nobody-freezes.md), [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md),
-  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
-  [promise-displaces-follow](promise-displaces-follow.md), [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md),
-  [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md),
-  [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
-  [sync-while-loading](sync-while-loading.md), [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md),
-  [unheard-partition-stays-taken](unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md),
-  [unreadable-unused-block](unreadable-unused-block.md), [unvouched-leader-stays](unvouched-leader-stays.md).
+  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md),
+  [full-reads](full-reads.md), [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
+  [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
+  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
+  [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
+  [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
+  [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
+  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
+  [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
+  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
+  [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md), [retention-starves-compaction](retention-starves-compaction.md),
+  [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md), [slow-consumer-starves](slow-consumer-starves.md),
+  [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
+  [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
+  [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
+  [unvouched-leader-stays](unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md), [costly-chain](costly-chain.md),
   [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md), [deleted-onlooker](deleted-onlooker.md),
   [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),
@@ -106,15 +108,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
   [franz-go-waits](franz-go-waits.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
-  [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
-  [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
-  [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
-  [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
-  [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
-  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
-  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [never-catches-up](never-catches-up.md),
-  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
+  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
+  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md), [large-packets-lost](large-packets-lost.md),
+  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md),
+  [limping-leader](limping-leader.md), [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md),
+  [long-probation](long-probation.md), [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md),
+  [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
+  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [move-ends-below-minimum](move-ends-below-minimum.md),
+  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
+  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md),
   [reassignment-undone](reassignment-undone.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
@@ -159,7 +161,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 
 ## There was no time for these (8)
 
-- **Crashes and hangs:** [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [no-controller-unexplained](no-controller-unexplained.md).
+- **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),

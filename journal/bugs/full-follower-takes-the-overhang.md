@@ -1,12 +1,18 @@
 # full-follower-takes-the-overhang
 
-**Status:** open, no time. **Kind:** C.
+**Status:** fixed. **Kind:** C.
 
-**What is left:** If another program fills a follower's disk just before a failover, the follower may take a write that it has no room for. The new leader then refuses its latest offset until there is room. Nothing is lost.
+**Found by:** `full_disks::a_successor_cuts_the_write_so_that_the_end_is_known`, which failed for 5 of the first 40 values of `RESHUFFLE` at `45fc9c13`, and passed with its own dice.
 
-**Met:** in rare faults.
+**The cause.** A follower judges a batch by its last measure of the disk. If another program has filled the disk since, the batch is appended, and the write-ahead log finds no room. The follower then showed its leader a log that had the batch, and never confirmed it.
+So a new leader did not learn what it lacked, could not [cut the uncommitted tail](../room.md#the-overhang), and refused its latest offset until there was room.
 
-**Found by:** `full_disks::a_successor_cuts_the_write_so_that_the_end_is_known`, which fails for 5 of the first 40 values of `RESHUFFLE` at `45fc9c13`, and passes with its own dice.
+**The fix.** When a write finds no room, the write-ahead log notes where each log's unsynced batches begin. A follower tells its leader that, and what a trusted follower has never synced cannot have been committed.
 
-A follower judges a batch by its last measure of the disk. If the batch arrives before the next, it is appended, and the journal finds no room. The follower then shows its leader a log that has the batch, and never confirms it.
-So the leader does not learn what it lacked, and cannot [cut the overhang](../room.md#the-overhang). It is not known whether `cfeff3c` has this race.
+| Option | Why not |
+|---|---|
+| The leader remembers how far the follower reached in its first session | It misses a batch that came from the leader before. |
+| Every log notes how far it is synced | That is work for every append. The frames are instead decoded once, when the disk is found full. |
+| Measure the disk before each batch | A call for each batch, and the disk can still fill just after it. |
+
+**The test.** `full_disks::so_it_does_if_the_follower_has_taken_the_write_and_found_no_room` has the batch come from either leader.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. One had no controller after a blackout while a voter's metadata disk hung. Three that are not mended look like faults of the checks. In a fourth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then. Four that are not mended look like faults of the checks. In a fifth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
 **Met:** in rare faults.
 
@@ -56,7 +56,11 @@ We have not changed it.
 Large packets to one broker are lost throughout, so its link hangs for 3 s now and then. A partition of two copies that it leads took writes between the hangs, and none that we saw waited 4 s.
 The check counts a link as hung for some time after each hang, joins those spells, and finds no working leader for 15 s. Seed 140016101 showed the same, and [the check was changed](../replaced-tests.md#fresh-seeds-after-one-round-the-read-barrier-and-transfers). Such a leader still keeps its partition, whose writes stall for 3 s again and again.
 
-## Seed 140031641, in a working tree after `b1f27779`
+## Seed 140031641
 
-It is not mended. With `auto.gone.after.ms=3000`, all five voters lost power, and one returned with a hung metadata disk. The others excused it and elected a controller, which committed nothing for 17 s, until that disk was well.
-We did not find out why.
+It is [mended](hung-voter-keeps-a-useless-leader.md).
+
+## Seed 150019622, at `c22cd685`
+
+The controller leads a partition of two copies, and the only cut is between it and the other copy. That broker is fenced, and no write can be acknowledged whichever of the two leads.
+The check must count one end of a cut as not live, takes the one with the higher id, and then demands that the other lead. By its trace that is a fault of the check, which we have not changed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
-use shoal_metadata::{Partition, Record, Registration, ReplicaState, Request};
+use shoal_metadata::{BrokerState, Copied, LogDisk, Partition, Record, Registration, ReplicaState, Request};
 
 use crate::draft::Draft;
 use crate::words;
@@ -95,8 +95,16 @@ pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
 /// Records a new run, with what its disk is worth.
 pub fn register(draft: &mut Draft, registration: &Registration) {
     end_doubt(draft, registration.id);
-    let last = draft.image().disk_of(registration.id);
-    let disk = registration.disk.map(|disk| last.map_or(disk, |last| disk.following(last)));
+    if registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AllWereMoved)) {
+        draft.push(Record::DisksMoved);
+    }
+    let (image, last) = (draft.image(), draft.image().disk_of(registration.id));
+    // A take-over, which is also how backups are adopted, has raised the alarm for whatever is missing.
+    let is_accounted_for = image.broker_state(registration.id) == Some(BrokerState::Stopped)
+        || image.broker(registration.id).is_some_and(|it| image.has_leapt_since(it));
+    let disk = registration.disk.map(|disk| {
+        last.map_or(LogDisk { copy: None, ..disk }, |last| disk.following(last, is_accounted_for))
+    });
     mark!("controller: a broker's disk has gone back", if disk.is_some_and(|it| it.has_gone_back()));
     draft.push(Record::BrokerRegistered(Box::new(Registration { disk, ..registration.clone() })));
     let id = registration.id;

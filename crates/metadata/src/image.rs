@@ -131,10 +131,10 @@ impl Image {
 
     /// Whether every in-sync replica is on another disk than it was, or on one that has gone back.
     pub fn has_only_forgetful_disks(&self, partition: &Partition) -> bool {
-        let has_gone_back = |id| self.disk_of(id).is_some_and(LogDisk::has_gone_back);
+        let is_old = |id| self.disk_of(id).is_some_and(LogDisk::needs_override);
         partition.replicas.iter().all(|replica| match replica.replica_state {
             ReplicaState::Trusted => false,
-            ReplicaState::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
+            ReplicaState::Suspect => replica.missing_disk.is_some() || is_old(replica.broker),
             ReplicaState::Behind => true,
         })
     }
@@ -341,6 +341,13 @@ impl Image {
             Record::DiskContradicted(id) => self.edit_broker(id, |it| {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
+            Record::DisksMoved => {
+                for id in Vec::from_iter(self.brokers.keys().copied()) {
+                    self.edit_broker(id, |it| {
+                        it.registration.disk.iter_mut().for_each(LogDisk::take_for_moved)
+                    });
+                }
+            }
             Record::BrokerGone(id) => self.gone.extend(self.brokers.contains_key(&id).then_some(id)),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);

@@ -49,7 +49,7 @@ pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
-pub use log_disk::{DiskMark, LogDisk};
+pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;

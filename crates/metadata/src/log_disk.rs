@@ -3,6 +3,9 @@
 //! A disk that was restored from a backup keeps its id. But its files may be newer than they were, and it has synced
 //! fewer frames than its broker has reported. Either shows that it may be old. Neither shows a snapshot of the device
 //! that was taken after the last report, but another broker's log may.
+//!
+//! Copied files that reach the last report may be a folder that was moved, or a backup from just before the last writes.
+//! They are taken for a backup unless their broker had stopped cleanly, or an operator has said what they are.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shoal_base::DiskId;
@@ -38,15 +41,27 @@ pub struct LogDisk {
     /// An election has found one of its in-sync logs to lack committed records, and not all have been vouched for since.
     #[serde(skip)]
     pub is_contradicted: bool,
+    #[serde(skip)]
+    pub copy: Option<Copied>,
+}
+
+/// What is known of a disk whose files are copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copied {
+    /// The run on its original may have synced more than it had reported.
+    MayBeBackup,
+    /// A broker says so of its own, after `shoal adopt --moved`. It is never on record.
+    AllWereMoved,
 }
 
 impl LogDisk {
     pub fn new(mark: DiskMark) -> Self {
-        Self { mark, overtaken: None, expected: None, is_contradicted: false }
+        Self { mark, overtaken: None, expected: None, is_contradicted: false, copy: None }
     }
 
-    /// What to record when a broker registers with this disk, after a run on `last`.
-    pub fn following(self, last: Self) -> Self {
+    /// What to record when a broker registers with this disk, after a run on `last`. `is_accounted_for` says that a copy of
+    /// that disk would hide no loss.
+    pub fn following(self, last: Self, is_accounted_for: bool) -> Self {
         let continues = |earlier: DiskMark| self.mark.has_files_of(earlier) && !self.mark.is_behind(earlier);
         let expected = match last.expected {
             Some(vouched) if vouched.id == self.mark.id => {
@@ -56,7 +71,10 @@ impl LogDisk {
             Some(missing) if last.mark.id != self.mark.id || continues(last.mark) => Some(missing),
             _ => Some(last.mark).filter(|&vouched| !continues(vouched)),
         };
-        Self { expected, is_contradicted: last.is_contradicted, ..self }
+        let is_copy = expected.is_some_and(|it| it.id == self.mark.id && !self.mark.has_files_of(it));
+        let is_unexplained = last.copy.is_some() || !is_accounted_for && !self.mark.has_files_of(last.mark);
+        let copy = (is_copy && is_unexplained).then_some(Copied::MayBeBackup);
+        Self { expected, is_contradicted: last.is_contradicted, copy, ..self }
     }
 
     /// Whether it is a copy of the expected disk, or has gone back. Of another disk, each replica keeps its own doubt.
@@ -74,8 +92,20 @@ impl LogDisk {
         self.short_of().is_some()
     }
 
+    /// Whether disks that are all like this one must not elect a leader among themselves.
+    pub fn needs_override(self) -> bool {
+        self.has_gone_back() || self.copy.is_some()
+    }
+
     pub(crate) fn end_doubt(&mut self) {
-        (self.expected, self.is_contradicted) = (None, false);
+        (self.expected, self.is_contradicted, self.copy) = (None, false, None);
+    }
+
+    /// If its broker has yet to register on the copy, that will pass for the original.
+    pub(crate) fn take_for_moved(&mut self) {
+        if self.copy.take().is_none() && self.expected.is_none() {
+            self.mark.birth = None;
+        }
     }
 
     /// The same run has synced so many frames by now.
@@ -92,10 +122,15 @@ enum Stored {
     Id(DiskId),
     Whole(LogDisk),
     Contradicted(LogDisk),
+    Copied { disk: LogDisk, is_contradicted: bool, copy: Copied },
 }
 
 pub(crate) fn serialize<S: Serializer>(disk: &Option<LogDisk>, to: S) -> Result<S::Ok, S::Error> {
-    let stored = |it: LogDisk| if it.is_contradicted { Stored::Contradicted(it) } else { Stored::Whole(it) };
+    let stored = |disk: LogDisk| match (disk.copy, disk.is_contradicted) {
+        (Some(copy), is_contradicted) => Stored::Copied { disk, is_contradicted, copy },
+        (None, true) => Stored::Contradicted(disk),
+        (None, false) => Stored::Whole(disk),
+    };
     disk.map_or(Stored::Unknown, stored).serialize(to)
 }
 
@@ -105,6 +140,9 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<L
         Stored::Id(id) => Some(LogDisk::new(DiskMark { id, birth: None, frames: 0 })),
         Stored::Whole(disk) => Some(disk),
         Stored::Contradicted(disk) => Some(LogDisk { is_contradicted: true, ..disk }),
+        Stored::Copied { disk, is_contradicted, copy } => {
+            Some(LogDisk { is_contradicted, copy: Some(copy), ..disk })
+        }
     })
 }
 
@@ -122,7 +160,7 @@ mod tests {
 
     /// Whether the last of these may be old and has gone back, when nobody has vouched since the first.
     fn verdict(starts: &[LogDisk]) -> (bool, bool) {
-        let last = starts[1..].iter().fold(starts[0], |last, next| next.following(last));
+        let last = starts[1..].iter().fold(starts[0], |last, next| next.following(last, true));
         (last.may_be_old(), last.has_gone_back())
     }
 
@@ -150,6 +188,6 @@ mod tests {
         struct Field(#[serde(with = "super")] Option<LogDisk>);
         let present = mark(300, 1, 10);
         let Field(stored) = decode(&encode(&Some(present.id))).unwrap();
-        assert!(!LogDisk::new(present).following(stored.unwrap()).may_be_old());
+        assert!(!LogDisk::new(present).following(stored.unwrap(), true).may_be_old());
     }
 }

@@ -100,4 +100,6 @@ pub enum Record {
     TopicBegan(TopicId, LeaderEpoch),
     /// Those of the broker's present run.
     ListenersReported(BrokerId, crate::Listeners),
+    /// An operator has said that the copied folders from which the cluster has started are no backups.
+    DisksMoved,
 }

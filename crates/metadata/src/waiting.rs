@@ -65,9 +65,13 @@ impl Image {
             format!("waiting for a disk to be mounted again: {came_back}, and no other copy was in sync")
         } else if self.has_only_forgetful_disks(partition) {
             let all = list(&Vec::from_iter(partition.in_sync()), "and");
-            format!(
-                "waiting for a newer disk: {all} came back with less than before, and no other copy was in sync"
-            )
+            let may_be_whole =
+                |it| self.disk_of(it).is_some_and(|disk| disk.copy.is_some() && !disk.has_gone_back());
+            let with = match partition.in_sync().any(may_be_whole) {
+                true => "copied files that may lack the last writes",
+                false => "less than before",
+            };
+            format!("waiting for a newer disk: {all} came back with {with}, and no other copy was in sync")
         } else if !blank.is_empty() && !down.is_empty() {
             format!("waiting for {} to return, which may hold more: {came_back}", list(&down, "or"))
         } else if !up.is_empty() && !down.is_empty() && up.iter().all(|&broker| self.may_be_old(broker)) {

@@ -126,6 +126,7 @@ fn one_of_each_kind() -> Vec<Record> {
             broker,
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
         ),
+        Record::DisksMoved,
     ]
 }
 
@@ -185,6 +186,7 @@ fn records_and_images_keep_their_bytes() {
         kind 42: 53619dd2
         kind 43: bfb8d345
         kind 44: 73d29f0a
+        kind 45: cde8915c
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);
@@ -204,9 +206,9 @@ fn an_image_and_its_supplement_hold_all_that_records_have_said() {
 /// An older broker exits on a kind that it does not know, so a new one must wait for its cluster version.
 #[test]
 fn there_is_no_further_kind_of_record() {
-    let error = |kind: usize| decode::<Record>(&[kind as u8]).unwrap_err().to_string();
+    let error = |kind: usize| decode::<Record>(&[kind as u8]).err().map(|it| it.to_string());
     let (kinds, unknown) = (one_of_each_kind().len(), error(127));
-    assert_ne!(error(kinds - 1), unknown);
+    assert!(unknown.is_some() && error(kinds - 1) != unknown);
     assert_eq!(error(kinds), unknown);
 }
 

@@ -149,6 +149,10 @@ impl Quorum {
         self.member().is_some_and(|member| member.consensus.counts_by_itself())
     }
 
+    pub fn were_folders_moved(&self) -> bool {
+        self.member().is_some_and(|member| member.were_folders_moved)
+    }
+
     pub fn may_have_forgotten(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.may_have_forgotten())
     }

@@ -23,6 +23,8 @@ pub struct Follower {
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
+    /// When the session was opened, the log had batches that its disk had no room for.
+    had_unstored: bool,
     /// The log needed repairing, or had yet to be verified, when the session was opened.
     was_damaged: bool,
     /// Or it was of another generation.
@@ -46,6 +48,7 @@ impl Follower {
             saved: None,
             is_setting_aside: false,
             unfit_bytes: None,
+            had_unstored: false,
             was_damaged: false,
             was_outdated: false,
             is_beyond_repairing: false,
@@ -87,6 +90,7 @@ impl Follower {
         self.end_session(cx);
         self.was_damaged = cx.may_need_repairing(self.session.partition);
         self.was_outdated = cx.log(self.session.partition).is_outdated();
+        self.had_unstored = cx.store.unstored_from(self.session.partition).is_some();
         self.is_beyond_repairing &= self.was_damaged && cx.log(self.session.partition).is_damaged();
         if self.is_beyond_repairing {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
@@ -139,6 +143,7 @@ impl Follower {
             committed,
             purged,
             is_full,
+            unstored_from: cx.store.unstored_from(self.session.partition),
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
             promised: log.promised(),
@@ -236,9 +241,11 @@ impl Follower {
         !must_yield && cx.store.can_store(bytes)
     }
 
-    /// Goes on, if it had left its session for lack of room and there is some now.
+    /// Goes on, if it had left its session for lack of room and there is some now. Or tells the leader that batches which
+    /// it has taken have found none.
     pub fn review_room(&mut self, cx: &mut Context) {
-        if self.unfit_bytes.is_some_and(|bytes| self.has_room_for(cx, bytes)) {
+        let has_new_unstored = !self.had_unstored && cx.store.unstored_from(self.session.partition).is_some();
+        if has_new_unstored || self.unfit_bytes.is_some_and(|bytes| self.has_room_for(cx, bytes)) {
             self.open_session(cx);
         }
     }

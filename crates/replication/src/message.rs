@@ -162,6 +162,8 @@ pub struct Position {
     pub purged: Offset,
     /// Its disk is full, so it takes at most the records that the leader's epoch began with.
     pub is_full: bool,
+    /// See [`Store::unstored_from`](shoal_storage::Store::unstored_from). No leader has had those batches confirmed.
+    pub unstored_from: Option<Offset>,
     /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
     pub provenance: Provenance,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Version, Versions, earliest};
-use shoal_metadata::{BrokerState, Claim, Image, Listeners, LogDisk, Registration, Request};
+use shoal_metadata::{BrokerState, Claim, Copied, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
 
@@ -28,6 +28,8 @@ pub struct Circumstances<'a> {
     pub awaits_anchors: bool,
     /// We are a voter whose metadata may have gone back, and the in-sync sets on record with it.
     pub is_vote_in_doubt: bool,
+    /// An operator has told us that the cluster's copied folders are no backups.
+    pub were_folders_moved: bool,
     /// It matters only to a broker that has a floating address.
     pub address: OwnAddress,
 }
@@ -208,7 +210,11 @@ impl Lifecycle {
 
     /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
-        let (registration, versions, listeners) = (self.me.clone(), self.versions, self.listeners.clone());
+        let (mut registration, versions, listeners) =
+            (self.me.clone(), self.versions, self.listeners.clone());
+        if let Some(disk) = registration.disk.as_mut().filter(|_| world.were_folders_moved) {
+            disk.copy = Some(Copied::AllWereMoved);
+        }
         let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
@@ -275,6 +281,7 @@ mod tests {
                     disk_full,
                     awaits_anchors,
                     is_vote_in_doubt: false,
+                    were_folders_moved: false,
                     address,
                 };
                 lifecycle.poll(Moment::START, &world)

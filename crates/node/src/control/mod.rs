@@ -455,6 +455,7 @@ impl ControlPlane {
             disk_full,
             awaits_anchors,
             is_vote_in_doubt,
+            were_folders_moved: self.quorum.were_folders_moved(),
             address,
         };
         match self.lifecycle.poll(now.at, &world) {

@@ -184,7 +184,10 @@ impl Consensus {
             ),
         };
         let stuck = String::from_iter(
-            missing.iter().filter(|&&id| self.is_stuck(id)).map(|id| format!(" (the disk of {id} hangs or is full)")),
+            missing
+                .iter()
+                .filter(|&&id| self.is_stuck(id))
+                .map(|id| format!(" (the disk of {id} hangs or is full)")),
         );
         Some(format!("voters {} to return{stuck}, because {why}; {advice}", listed(missing)))
     }

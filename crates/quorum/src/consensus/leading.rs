@@ -160,7 +160,8 @@ impl Consensus {
     /// voters without a leader note an absence, which an operator can then excuse.
     fn lacks_only_an_excuse(&self, now: Moment) -> bool {
         let stuck = Vec::from_iter(self.voters.iter().copied().filter(|&id| self.is_stuck(id)));
-        let suffice_without = |gone: &[BrokerId]| self.electorate(gone).is_enough(&self.writing_followers(now));
+        let suffice_without =
+            |gone: &[BrokerId]| self.electorate(gone).is_enough(&self.writing_followers(now));
         !stuck.is_empty()
             && self.is_confirmed(now)
             && !suffice_without(&self.gone())

@@ -34,6 +34,7 @@ impl Member {
                 mark!("quorum: moved folders are adopted");
                 tracing::warn!("going on from a copied folder, on an operator's word that it was only moved");
                 self.consensus.take_for_original();
+                self.were_folders_moved = true;
             }
         }
     }

@@ -51,6 +51,8 @@ pub struct Member {
     /// The names of the join list that have no address yet.
     unresolved: Vec<String>,
     take_over: Option<TakeOver>,
+    /// An operator has told this run that the cluster's copied folders were only moved.
+    pub were_folders_moved: bool,
     witness: Witness,
     outbox: Vec<(SocketAddr, Body)>,
 }
@@ -79,6 +81,7 @@ impl Member {
             once_known: BTreeSet::new(),
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
+            were_folders_moved: false,
             witness: Witness::default(),
             outbox: Vec::new(),
         }

@@ -218,7 +218,12 @@ impl Leader {
         if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
             && follower.durability.records.synced <= Some(end)
         {
+            let is_first = follower.durability.records.synced.is_none();
             follower.durability.records.reach(end, log_end, cx.now.at);
+            // Another follower may have been kept only until this one had answered.
+            if is_first {
+                self.watch(cx);
+            }
             self.advance(cx);
         }
     }

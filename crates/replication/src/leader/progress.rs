@@ -98,6 +98,8 @@ pub struct Progress {
     pub feed: Feed,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
+    /// As of its last session.
+    pub unstored_from: Option<Offset>,
     /// It said so when it last opened a session. What it syncs meanwhile is a copy like any other, but we do not
     /// vouch for it.
     pub is_damaged: bool,
@@ -129,6 +131,7 @@ impl Progress {
             matching: None,
             feed: Feed::None,
             is_full,
+            unstored_from: None,
             is_damaged: false,
             is_compared: false,
             generation: Generation::Outdated,

@@ -215,6 +215,7 @@ impl Progress {
     fn open_at(&mut self, session: Session, theirs: Position, log: &Log) {
         self.open(session);
         (self.is_full, self.is_damaged) = (theirs.is_full, theirs.is_damaged || self.would_cut.is_some());
+        self.unstored_from = theirs.unstored_from;
         // What we have deleted at those offsets were other records.
         self.deletions.take_if(|_| theirs.has_parted_from(log) && theirs.has_commit_beyond(log));
     }

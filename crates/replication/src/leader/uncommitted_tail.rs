@@ -14,15 +14,18 @@ use crate::context::Context;
 
 impl Leader {
     /// If the follower is full: from where on our log can go, because no leader can have committed any of it. That is so
-    /// of our own records above the high watermark, and of all that a trusted follower lacks.
+    /// of our own records above the high watermark, and of all that a trusted follower has not synced.
     pub(super) fn needless_from(&self, cx: &Context, follower: &Progress) -> Option<Offset> {
         let log = cx.log(self.id);
-        let inherited_end = match follower.feed {
-            Feed::Unfit { end, .. } if follower.replica_state == ReplicaState::Trusted => {
-                end.min(self.epoch_start)
+        let lacks_from = match follower.feed {
+            _ if follower.replica_state != ReplicaState::Trusted => None,
+            Feed::Unfit { end, .. } => Some(follower.unstored_from.map_or(end, |from| from.min(end))),
+            Feed::Streaming { .. } | Feed::Ended { .. } if follower.durability.records.synced.is_none() => {
+                follower.unstored_from
             }
-            _ => self.epoch_start,
+            _ => None,
         };
+        let inherited_end = lacks_from.map_or(self.epoch_start, |from| from.min(self.epoch_start));
         let from = inherited_end.max(log.committed());
         (follower.is_full && follower.live && follower.is_in_sync() && from < log.end()).then_some(from)
     }

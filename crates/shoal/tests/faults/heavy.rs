@@ -164,17 +164,16 @@ fn large_batches_that_outrun_the_disks_are_not_lost_with_the_power() {
     });
 }
 
+fn light_freight(cluster: &Cluster) -> Load {
+    let freight =
+        Stream { name: "freight".into(), producers: 8, rate: 400.0, value_bytes: 500..=30_000, ..crowd() };
+    Load::of(cluster, freight, Duration::from_secs(20), REQUEST_TIMEOUT)
+}
+
 #[test]
 fn a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power() {
     under_load(Setup::of(3), |cluster| {
-        let freight = Stream {
-            name: "freight".into(),
-            producers: 8,
-            rate: 400.0,
-            value_bytes: 500..=30_000,
-            ..crowd()
-        };
-        let freight = Load::of(cluster, freight, Duration::from_secs(20), REQUEST_TIMEOUT);
+        let freight = light_freight(cluster);
         // Each copy in turn is made anew, so that in the end no other is left to read.
         sleep(Duration::from_secs(8));
         for broker in cluster.everyone() {
@@ -183,6 +182,29 @@ fn a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power() {
             cluster.disk(broker).wipe();
             cluster.start(&[broker]);
             cluster.await_count(&[broker], "shoal_transferred_bytes_total");
+            cluster.cut_power(&[broker]);
+            cluster.start(&[broker]);
+            cluster.await_whole();
+        }
+        black_out(cluster);
+        freight.finish();
+    });
+}
+
+/// It is mostly back before anybody has fenced it, and so is still in the in-sync set while it catches up. That may be by a
+/// transfer, or batch by batch.
+#[test]
+fn a_wiped_copy_that_returns_before_a_failover_is_not_lost_with_the_power() {
+    under_load(Setup::of(3), |cluster| {
+        let freight = light_freight(cluster);
+        sleep(Duration::from_secs(8));
+        // Each loses its power at another point of its catching up.
+        for (broker, pause) in cluster.everyone().into_iter().zip([0, 100, 400].map(Duration::from_millis)) {
+            cluster.kill(&[broker]);
+            cluster.disk(broker).wipe();
+            cluster.start(&[broker]);
+            cluster.await_count(&[broker], "shoal_copies");
+            sleep(pause);
             cluster.cut_power(&[broker]);
             cluster.start(&[broker]);
             cluster.await_whole();

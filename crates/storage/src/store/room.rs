@@ -6,7 +6,7 @@
 
 use std::io;
 
-use shoal_base::{Moment, mark};
+use shoal_base::{Moment, Offset, PartitionId, mark};
 use shoal_disk::{BLOCK, Disk, Reserve};
 
 use super::Store;
@@ -71,6 +71,11 @@ impl Store {
     pub fn can_store(&self, bytes: usize) -> bool {
         let (has, needs) = (self.room.free_bytes + self.room.reserved_bytes, self.room_needed());
         !self.wal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
+    }
+
+    /// From where on this log's batches were taken in on an old measure of the disk, and have found no room there.
+    pub fn unstored_from(&self, id: PartitionId) -> Option<Offset> {
+        self.wal.unstored_from(id)
     }
 
     /// What the store may yet write if it takes in no more records.

@@ -15,13 +15,13 @@ mod shared;
 mod wipe;
 mod write;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, PartitionId, Threshold, Version, mark, threshold};
+use shoal_base::{Moment, Offset, PartitionId, Threshold, Version, mark, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use self::commit_record::CommitRecords;
@@ -148,6 +148,8 @@ pub(crate) struct Wal {
     weight: u64,
     in_flight: bool,
     retry_at: Option<Moment>,
+    /// Where each log's unsynced batches began when a write last found no room, and how far we had synced then.
+    unstored: Option<(Lsn, BTreeMap<PartitionId, Offset>)>,
     measure_at: Moment,
     hint_at: Moment,
     blocks: Blocks,
@@ -181,6 +183,7 @@ impl Wal {
             weight: 0,
             in_flight: false,
             retry_at: None,
+            unstored: None,
             measure_at: Moment::START,
             hint_at: Moment::START + HINT_EVERY,
             blocks: Blocks::default(),
@@ -270,6 +273,27 @@ impl Wal {
     /// Whether the last write found no room.
     pub fn is_stuck(&self) -> bool {
         self.retry_at.is_some()
+    }
+
+    /// From where on this log's batches are in memory only, because the disk has no room for them.
+    pub fn unstored_from(&self, id: PartitionId) -> Option<Offset> {
+        self.unstored.as_ref().filter(|(synced, _)| *synced == self.synced)?.1.get(&id).copied()
+    }
+
+    /// The frames are decoded for this, so that an append costs nothing more while there is room.
+    fn note_unstored(&mut self) {
+        if self.unstored.as_ref().is_some_and(|(synced, _)| *synced == self.synced) {
+            return;
+        }
+        self.close_frame();
+        let mut first_offsets = BTreeMap::new();
+        let unsynced = self.waiting.iter().filter(|frame| frame.last > self.synced);
+        for (id, change) in unsynced.flat_map(|frame| frame.payload.entries()) {
+            if let Change::Append { batch, .. } = change {
+                first_offsets.entry(id).or_insert(batch.0.header().base_offset());
+            }
+        }
+        self.unstored = Some((self.synced, first_offsets));
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -405,6 +429,7 @@ impl Wal {
         if let Some(trouble) = write.trouble {
             self.waiting.push_front(write.frame);
             self.retry_at = Some(now + RETRY);
+            self.note_unstored();
             return Err(trouble);
         }
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);

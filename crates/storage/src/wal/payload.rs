@@ -1,4 +1,4 @@
-//! What one frame says: the encoding of a list of [`Entry`](crate::change::Entry).
+//! What one frame says: the encoding of a list of [`Entry`].
 //!
 //! Each change is encoded as it is made, while it is in the cache, and nothing else is kept of it. Only a large batch
 //! stays where it is, for the WAL's thread to copy.
@@ -7,7 +7,7 @@ use std::mem;
 
 use shoal_base::{Batch, PartitionId, encode_onto};
 
-use crate::change::{Change, Stored};
+use crate::change::{Change, Entry, Stored};
 
 /// Room for the count of entries, which comes first and is known last.
 const COUNT_BYTES: usize = 10;
@@ -87,6 +87,11 @@ impl Payload {
         pieces
     }
 
+    /// It must be closed.
+    pub fn entries(&self) -> Vec<Entry> {
+        shoal_base::decode(&self.pieces().concat()).expect("a payload is the encoding of its entries")
+    }
+
     pub fn take_buffer(&mut self) -> Vec<u8> {
         mem::take(&mut self.bytes)
     }
@@ -97,7 +102,6 @@ mod tests {
     use shoal_base::{ClusterTime, LeaderEpoch, NewBatch, TopicId};
 
     use super::*;
-    use crate::change::Entry;
 
     fn entries(count: usize) -> impl Iterator<Item = Entry> {
         (0..count).map(|n| {

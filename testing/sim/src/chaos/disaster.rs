@@ -134,8 +134,10 @@ impl Disaster<'_> {
         sim.heal();
         sim.force_leaders_and_settle().await;
 
-        let knows_what_is_blank =
-            matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata | Kind::StrandedCopy { are_blank: true });
+        let knows_what_is_blank = matches!(
+            self.kind,
+            Kind::BlankLogs | Kind::OldMetadata | Kind::CopiedLogs | Kind::StrandedCopy { are_blank: true }
+        );
         let serves_survivors =
             (self.kind == Kind::BlankLogs || is_restored || hears_every_disk) && !is_impatient;
         sim.world().tally.add("check: what survives a disaster must be served", u64::from(serves_survivors));

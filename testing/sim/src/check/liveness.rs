@@ -271,7 +271,7 @@ impl World {
         let has_its_disk = |it: &&Replica| !self.lacks_its_disk(it);
         let witnesses = || members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
         let needs_no_override =
-            members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::has_gone_back));
+            members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::needs_override));
         let logs = |it: &Replica| self.process(it.broker)?.data.replicas().log(id);
         let registered = self.brokers().filter(|&broker| self.is_registered(broker));
         let heard = registered.filter_map(|broker| self.process(broker)?.data.replicas().store().log(id));

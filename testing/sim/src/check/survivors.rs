@@ -29,7 +29,7 @@ type Placed = (Offset, RecordId);
 
 #[derive(Clone, Copy)]
 pub struct Demands {
-    /// No log was rolled back, so every loss can be known.
+    /// No log was rolled back with its device, so every loss can be known.
     pub knows_what_is_blank: bool,
     /// No election did without a disk that knew better, and the operator waited, so whatever a replica still held must be served.
     pub serves_survivors: bool,

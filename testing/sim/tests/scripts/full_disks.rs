@@ -95,6 +95,33 @@ fn a_successor_cuts_the_write_so_that_the_end_is_known() {
     });
 }
 
+/// B goes by an old measure of its disk, and takes the write from either leader. It then has it in memory only.
+#[test]
+fn so_it_does_if_the_follower_has_taken_the_write_and_found_no_room() {
+    for is_from_successor in [false, true] {
+        apart(async move |sim| {
+            let (partition, producer) = stock_up(sim, &[A, C, B]).await;
+            if is_from_successor {
+                sim.cut(&[A, C], &[B]);
+            } else {
+                fill_b(sim);
+            }
+            write_in_vain(sim, &partition, producer, 50).await;
+            sim.crash(A);
+            if is_from_successor {
+                sim.expect(FAILOVER, "C leads", || sim.leader_of(&partition) == Some(C)).await;
+                sim.repair(&[C], &[B]);
+                let has_it = || sim.log_of(B, &partition).unwrap().end > WRITTEN;
+                sim.delay_jobs(B, JobKind::Wal, ms(5));
+                sim.expect(secs(2), "B takes the write", has_it).await;
+                sim.fill_disk_despite_reserve(B, Drive::Logs, 0);
+            }
+            assert_eq!(sim.log_of(B, &partition).unwrap().end, WRITTEN + 50);
+            expect_the_end_at(sim, &partition, WRITTEN).await;
+        });
+    }
+}
+
 #[test]
 fn its_leader_cuts_the_write_so_that_a_later_restart_finds_no_doubt() {
     for does_b_restart_first in [false, true] {

@@ -1,4 +1,4 @@
-//! The metadata is put back to a backup just after a write was acknowledged, and the only broker that has the write knows best.
+//! The metadata or the logs are put back to a backup just after a write was acknowledged.
 
 use shoal_base::BrokerId;
 use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
@@ -73,5 +73,42 @@ fn a_write_to_a_replica_that_the_restored_metadata_never_knew_raises_an_alarm() 
         sim.heal();
         sim.expect(FAILOVER, "A leads again", || sim.leader_of(&partition) == Some(A)).await;
         expect_records_set_aside(sim, B, 1).await;
+    });
+}
+
+/// Seed 150013111 of c22cd685. The metadata has yet to record that the disks had got further than their backups.
+#[test]
+fn copies_of_every_log_wait_for_an_operator_unless_their_brokers_had_stopped() {
+    for replicas in [&[A][..], &[A, B, C]] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", replicas).await;
+            let backups = Vec::from_iter(replicas.iter().map(|&broker| sim.copy_disks(broker)));
+            producer.write().await;
+            blackout(sim);
+            sim.waive_all();
+            backups.iter().for_each(|backup| sim.restore_files(backup));
+            for _ in 0..2 {
+                blackout(sim);
+                sim.heal();
+                sim.sleep(secs(5)).await;
+                sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+            }
+            assert!(waiting_for(sim, &partition).contains("copied files that may lack the last writes"));
+            sim.force_leader(&partition).await.unwrap();
+            assert_eq!(sim.image().losses().open(), 1);
+        });
+    }
+}
+
+#[test]
+fn a_single_copy_that_is_moved_after_a_clean_stop_needs_no_operator() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A]).await;
+        sim.terminate(A);
+        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+        sim.clear_memory(A);
+        sim.restore_folders(&sim.copy_disks(A));
+        sim.start(A);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
     });
 }

@@ -344,6 +344,32 @@ fn a_follower_whose_reads_hang_shows_the_writes_that_were_under_way() {
     });
 }
 
+/// A known bug: `journal/bugs/hung-reads-stall-a-comparison.md`.
+#[test]
+#[should_panic(expected = "writes flow")]
+fn so_does_one_that_has_restarted_since() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[B, A]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        sim.delay_jobs(B, JobKind::Wal, secs(1));
+        sim.expect(secs(1), "a write is under way", || {
+            sim.log_of(A, &partition).is_some_and(|it| it.committed < it.end)
+        })
+        .await;
+        // The checkpoint of a clean stop leaves that write in a segment only.
+        sim.delay_jobs(B, JobKind::Wal, Duration::ZERO);
+        sim.cut(&[A], &[B]);
+        sim.terminate(A);
+        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+        sim.repair(&[A], &[B]);
+        sim.start(A);
+        sim.delay_jobs(A, JobKind::Reads, HANG);
+        sim.sleep(FAILOVER).await;
+        sim.expect_throughout(secs(10), "writes flow", || traffic.is_flowing(sim)).await;
+        traffic.stop(sim);
+    });
+}
+
 #[test]
 fn voters_whose_reads_hang_still_elect_a_controller() {
     script(Setup::of(3), async |sim| {

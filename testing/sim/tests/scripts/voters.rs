@@ -216,11 +216,16 @@ fn restarted_voters_go_on_without_one_whose_disk_hangs() {
                 sim.brokers().into_iter().for_each(|broker| sim.start(broker));
                 if hangs_after_voting {
                     sim.slow_disk(hung, Drive::Metadata, ms(50));
-                    let has_won = |&it: &BrokerId| others.iter().all(|&of| sim.belief_of(it).reach_of(of).is_some());
+                    let has_won =
+                        |&it: &BrokerId| others.iter().all(|&of| sim.belief_of(it).reach_of(of).is_some());
                     sim.expect(FAILOVER, "one is elected", || others.iter().any(has_won)).await;
                 }
                 sim.hang_disk(hung, Drive::Metadata);
-                let goes_on = async { while !try_create(sim, others[0], "t", secs(3)).await { sim.sleep(ms(100)).await } };
+                let goes_on = async {
+                    while !try_create(sim, others[0], "t", secs(3)).await {
+                        sim.sleep(ms(100)).await
+                    }
+                };
                 sim.within(FAILOVER, "the others decide again", goes_on).await;
             });
         }
