@@ -25,6 +25,8 @@ For the voters' metadata we had [already decided](../copied-folders.md) that onl
 
 **The tests.** `restores::copies_of_every_log_wait_for_an_operator_unless_their_brokers_had_stopped`, and a script for the clean stop. The seeds now demand an alarm for whatever copied logs have lost.
 
+**A wrong guess.** We first had `--moved` erase the births of all disks from the record. The seeds objected at once, since a run's registration must not change.
+
 **The cost.** If a broker has crashed and its folder is then moved by copying, its partitions of one copy need `shoal force-leader`. So does every partition if the voter that was told `--moved` fails before it has registered.
 
 **What it does not cover.** The controller hears of a disk once a second. A backup of a running broker from the last second before its clean stop, or from before a change of controller at that time, passes for a move. Such files are not to be copied anyway.

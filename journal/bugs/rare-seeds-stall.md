@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. Four that are not mended look like faults of the checks. In a fifth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then. In one, every voter had rebooted and one could send but not hear. It was never taken for absent, so there was no controller, and `shoal gone` would have found nobody to excuse: stop such a voter first. Four that are not mended look like faults of the checks. In another, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
 **Met:** in rare faults.
 
@@ -64,3 +64,8 @@ It is [mended](hung-voter-keeps-a-useless-leader.md).
 
 The controller leads a partition of two copies, and the only cut is between it and the other copy. That broker is fenced, and no write can be acknowledged whichever of the two leads.
 The check must count one end of a cut as not live, takes the one with the higher id, and then demands that the other lead. By its trace that is a fault of the check, which we have not changed.
+
+## A voter that is heard, and hears nothing
+
+Seed 10180, in a working tree with transactions. After a blackout, with `auto.gone.after.ms=3000`, whatever was sent to one voter of five came 30 s late. It never voted, but it went on telling the others whom it missed, so none of them saw an absence.
+It is not mended. We weighed taking a voter for absent when it says that it misses us. But two voters would then each hold the other absent for that very reason, long after the first cause had gone.

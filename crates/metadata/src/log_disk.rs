@@ -50,7 +50,7 @@ pub struct LogDisk {
 pub enum Copied {
     /// The run on its original may have synced more than it had reported.
     MayBeBackup,
-    /// A broker says so of its own, after `shoal adopt --moved`. It is never on record.
+    /// A broker says so after `shoal adopt --moved`. On record, it accounts for the copy that the next run starts on.
     AllWereMoved,
 }
 
@@ -72,7 +72,11 @@ impl LogDisk {
             _ => Some(last.mark).filter(|&vouched| !continues(vouched)),
         };
         let is_copy = expected.is_some_and(|it| it.id == self.mark.id && !self.mark.has_files_of(it));
-        let is_unexplained = last.copy.is_some() || !is_accounted_for && !self.mark.has_files_of(last.mark);
+        let is_unexplained = match last.copy {
+            Some(Copied::MayBeBackup) => true,
+            Some(Copied::AllWereMoved) => false,
+            None => !is_accounted_for && !self.mark.has_files_of(last.mark),
+        };
         let copy = (is_copy && is_unexplained).then_some(Copied::MayBeBackup);
         Self { expected, is_contradicted: last.is_contradicted, copy, ..self }
     }
@@ -94,18 +98,16 @@ impl LogDisk {
 
     /// Whether disks that are all like this one must not elect a leader among themselves.
     pub fn needs_override(self) -> bool {
-        self.has_gone_back() || self.copy.is_some()
+        self.has_gone_back() || self.copy == Some(Copied::MayBeBackup)
     }
 
     pub(crate) fn end_doubt(&mut self) {
         (self.expected, self.is_contradicted, self.copy) = (None, false, None);
     }
 
-    /// If its broker has yet to register on the copy, that will pass for the original.
+    /// Its broker may have yet to register on the copy.
     pub(crate) fn take_for_moved(&mut self) {
-        if self.copy.take().is_none() && self.expected.is_none() {
-            self.mark.birth = None;
-        }
+        self.copy = self.expected.is_none().then_some(Copied::AllWereMoved);
     }
 
     /// The same run has synced so many frames by now.

@@ -66,7 +66,7 @@ impl Image {
         } else if self.has_only_forgetful_disks(partition) {
             let all = list(&Vec::from_iter(partition.in_sync()), "and");
             let may_be_whole =
-                |it| self.disk_of(it).is_some_and(|disk| disk.copy.is_some() && !disk.has_gone_back());
+                |it| self.disk_of(it).is_some_and(|disk| disk.needs_override() && !disk.has_gone_back());
             let with = match partition.in_sync().any(may_be_whole) {
                 true => "copied files that may lack the last writes",
                 false => "less than before",

@@ -345,7 +345,8 @@ fn a_new_leader_of_an_idle_partition_drops_the_dead_one_however_late_the_third_r
         sim.heal();
         sim.settle().await;
         let leader = sim.leader_of(&partition).unwrap();
-        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Wal, ms(100)));
+        let third = [C, B].into_iter().find(|&it| it != leader).unwrap();
+        sim.delay_jobs(third, JobKind::Wal, ms(100));
         sim.crash(leader);
         sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != leader))
             .await;
