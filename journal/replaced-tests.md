@@ -908,13 +908,7 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | The old premise was wrong, and the new assertions are as strict. But one case was lost: a wiped broker that returns before the failover, and then loses power. `a_wiped_copy_that_returns_before_a_failover_is_not_lost_with_the_power` has it now. (An independent check, by reading, which did not see that test.) |
-| `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bugs/narrow-link-is-found-late.md).** | Not yet checked. |
-||||||| 7e2e1bec
-| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | Not yet checked. |
-| `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bugs/narrow-link-is-found-late.md).** | Not yet checked. |
-
-| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | The test was wrong: it awaited a transfer that nothing promises. Its load and demands are the same, and it now also demands the failover. **One story went:** a wiped broker that is back before it is fenced, and then loses power. The audit's `empty` can be as quick, but not in every run. (An independent check, by reading.) |
+| `a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power` | In one run of four no transfer came. The broker was back in 14 ms and was never fenced, and a copy that still counts is streamed to. Writes must now resume before it restarts. | The test was wrong: it awaited a transfer that nothing promises. Its load and demands are the same, and it now also demands the failover. **One story went:** a wiped broker that is back before it is fenced, and then loses power. The audit's `empty` can be as quick, but not in every run. (An independent check, by reading.) `a_wiped_copy_that_returns_before_a_failover_is_not_lost_with_the_power` has since been added for that story, and has not been seen to fail. |
 | `leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds` | **It fails, and is now [an expected failure](bugs/narrow-link-is-found-late.md).** | Its load and limit never changed, but a mark is no fix, and while it stood the second surge never ran. The mark went with one round, so it is as strict as at first. (An independent check, by reading.) |
 
 ## Copied logs that may be backups
