@@ -84,7 +84,8 @@ impl Billing {
             sim.spawn(async move |sim| read(&sim, &partition).await)
         };
         let mut others = Vec::from_iter(outputs.iter().map(read));
-        let mut topics = Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| &**it != "table"));
+        let mut topics =
+            Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| &**it != "table"));
         topics.dedup();
         for topic in topics.into_iter().filter(|_| sim.world().setup.has_object_store && dice.chance(0.4)) {
             others.push(sim.spawn(async move |sim| super::tiers::enable(&sim, &topic).await));

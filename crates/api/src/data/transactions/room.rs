@@ -27,10 +27,10 @@ impl Room {
     /// For a transaction that is to begin in this log. Those that are open may always go on.
     pub fn check(&mut self, now: Moment, log: &Log, replicas: &Replicas) -> Result<(), Failure> {
         if self.count_at <= now {
-            let sizes = replicas.logs().map(|(_, log)| log.transactions().aborted_count()).filter(|&it| it > 0);
+            let sizes =
+                replicas.logs().map(|(_, log)| log.transactions().aborted_count()).filter(|&it| it > 0);
             let (count, total) = sizes.fold((0, 0), |(count, total), size| (count + 1, total + size));
-            let share =
-                if total > MOST_OF_A_BROKER { MOST_OF_A_BROKER / count } else { usize::MAX };
+            let share = if total > MOST_OF_A_BROKER { MOST_OF_A_BROKER / count } else { usize::MAX };
             (self.most, self.count_at) = (share.min(MOST_OF_A_LOG), now + BETWEEN_COUNTS);
         }
         match log.transactions().aborted_count() < self.most {

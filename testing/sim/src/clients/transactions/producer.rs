@@ -310,7 +310,9 @@ impl TransactionalProducer {
                 world.give_cue(Cue::WriteAcknowledged);
             }
             // An earlier attempt may have committed it, and a successor or the id's expiry have taken that off the record.
-            Err(error) if self.coordinator.attempts > 1 && (may_have_successor || error == ResponseError::InvalidProducerIdMapping) => {}
+            Err(error)
+                if self.coordinator.attempts > 1
+                    && (may_have_successor || error == ResponseError::InvalidProducerIdMapping) => {}
             Err(error) => {
                 world.checks.transactions.aborted(id, || format!("its commit is refused with {error:?}"))
             }
