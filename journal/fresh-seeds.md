@@ -214,7 +214,11 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `4c9f75a5` | 140015500..140018500 | 140016101, a fault of the check; 140017523 |
 | `facf6a93` | 140018500..140021000 | None |
 | A working tree after `95bcf77b` | 140021000..140026500 | 140022761 and 140023324, faults of stories; 140023421 |
-| `b1f27779`, and a working tree after it | 140026500..140032500 | 140030050; 140031641, which is not mended |
+| `b1f27779`, and a working tree after it | 140026500..140032500 | 140030050; [140031641](bugs/hung-voter-keeps-a-useless-leader.md) |
 | `841c94fa` | 140032500..140035000 | 140032838, 140033488 and 140033541: writes were never acknowledged. They pass at `933e8487`, probably by `19e9811f`. |
 | A working tree, and `933e8487` | 140035000..140037000 | None |
 | `e89a9c4e` | 140037000..140042000 | **140039270, 140040318 and 140040531,** [each a fault of the system](bugs/three-seeds-lose-records.md). The aim of 100,000 seeds without a loss is not met. |
+| `e89a9c4e` | 150000000..150010000 | None |
+| `c22cd685`, the first without one round | 150010000..150025000 | Four. 150013111 is [a loss](bugs/copied-logs-pass-for-moved.md) and 150012227 [a dead member that stayed in sync](bugs/idle-leader-keeps-a-dead-member.md), and both are mended. 150019622 and 150024700 [have no working leader](bugs/rare-seeds-stall.md#seed-150019622-at-c22cd685), and are not. |
+| `8db26442` | 150030000..150032000 | Sixteen, all for the first form of that loss's fix, which changed a registration. |
+| `455f61b6`, which has every fix above | 150040000..150047000 | None. The aim of 100,000 is not met. |

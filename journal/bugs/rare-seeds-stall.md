@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. In one, every voter had rebooted and one could send but not hear. It was never taken for absent, so there was no controller, and `shoal gone` would have found nobody to excuse: stop such a voter first. Four that are not mended look like faults of the checks. In another, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then. In one, every voter had rebooted and one could send but not hear. It was never taken for absent, so there was no controller, and `shoal gone` would have found nobody to excuse: stop such a voter first. In another, a demoted leader stayed beside two restarted followers, of which one was full. Four that are not mended look like faults of the checks. In a last one, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
 
 **Met:** in rare faults.
 
@@ -64,6 +64,11 @@ It is [mended](hung-voter-keeps-a-useless-leader.md).
 
 The controller leads a partition of two copies, and the only cut is between it and the other copy. That broker is fenced, and no write can be acknowledged whichever of the two leads.
 The check must count one end of a cut as not live, takes the one with the higher id, and then demands that the other lead. By its trace that is a fault of the check, which we have not changed.
+
+## Seed 150024700, at `c22cd685`
+
+A leader received no metadata, both its followers restarted, and one of those had a full disk. The leader was demoted, and kept its partitions for 18 s, until it was killed.
+That looks like [demoted-leader-keeps-it](demoted-leader-keeps-it.md), whose excuse covers only a single follower. We did not trace it further, and changed nothing.
 
 ## A voter that is heard, and hears nothing
 

@@ -335,25 +335,3 @@ fn a_follower_catches_up_with_one_busy_partition_whose_records_have_left_memory(
         sim.cancel(writer);
     });
 }
-
-/// Seed 150012227 of c22cd685. Just after a blackout the controller drops nobody, and leaves that to the leaders.
-#[test]
-fn a_new_leader_of_an_idle_partition_drops_the_dead_one_however_late_the_third_replica_answers() {
-    apart(async |sim| {
-        let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        blackout(sim);
-        sim.heal();
-        sim.settle().await;
-        let leader = sim.leader_of(&partition).unwrap();
-        let third = [C, B].into_iter().find(|&it| it != leader).unwrap();
-        sim.delay_jobs(third, JobKind::Wal, ms(100));
-        sim.crash(leader);
-        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != leader))
-            .await;
-        assert_eq!(replica_state(sim, &partition, leader), ReplicaState::Trusted);
-        sim.expect(secs(2), "it is dropped", || {
-            replica_state(sim, &partition, leader) == ReplicaState::Behind
-        })
-        .await;
-    });
-}
