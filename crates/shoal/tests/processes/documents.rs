@@ -79,7 +79,9 @@ fn the_start_leads_to_a_secured_cluster_of_three() {
 fn the_guide_to_tiered_storage_works() {
     let (folder, commands) = (Folder::new(), commands_in("docs/tiered-storage.md"));
     let script = format!("{}\n{commands}", include_str!("stand_ins/clone.sh"));
-    folder.start("guide", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", private_address(3).to_string())).succeeds();
+    folder
+        .start("guide", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", private_address(3).to_string()))
+        .succeeds();
 }
 
 #[test]

@@ -71,7 +71,8 @@ enum Gathered {
 impl Progress {
     pub fn configure(&mut self, config: &TopicConfig) {
         let local = config.local_retention();
-        let wait = LONGEST_WAIT.min(config.retention.segment_age).min(local.max_age.unwrap_or(Duration::MAX) / 2);
+        let wait =
+            LONGEST_WAIT.min(config.retention.segment_age).min(local.max_age.unwrap_or(Duration::MAX) / 2);
         self.limits =
             (!config.tiering.is_paused).then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
     }
