@@ -114,7 +114,10 @@ fn replays_with_30_ms_for_each_request() {
     java.args(["org.apache.kafka.tools.ConsumerPerformance", "--topic", "one", "--messages", "2000000"]);
     let report =
         cluster.folder.start("java", java.args(["--bootstrap-server", &cluster.bootstrap()])).succeeds();
-    println!("Java, one partition: {} MiB/s", report.lines().last().unwrap().split(", ").nth(8).unwrap());
+    println!(
+        "Java, one partition: {} MiB/s",
+        report.lines().rfind(|it| it.contains(", 2000000, ")).unwrap().split(", ").nth(8).unwrap()
+    );
 
     let (began, before) = (Instant::now(), total(&cluster, "shoal_downloaded_bytes_total"));
     let mut consumers =
