@@ -27,6 +27,7 @@ mod rot;
 mod second_lives;
 mod settings;
 mod take_over;
+mod tiers;
 
 use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
@@ -86,6 +87,7 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
+        has_object_store: seed % 3 == 1,
         // These begin as the last release, and may be upgraded amid the faults.
         versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }
@@ -95,7 +97,12 @@ fn draw_setup(seed: u64) -> Setup {
 fn draw_thresholds(dice: &mut Dice) -> Lowered {
     let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
     // No log of a seed is long enough for a transfer otherwise.
-    let share_of = |name| if name == "replication: bytes of a range" { 0.75 } else { share };
+    let share_of = |name| match name {
+        "replication: bytes of a range" => 0.75,
+        // Only what the control planes carry can be made late.
+        "replication: bytes on a link that a message about a transaction follows" => 0.6,
+        _ => share,
+    };
     let lower = |name| dice.chance(share_of(name)).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
     thresholds::all().into_iter().filter_map(lower).collect()
 }
@@ -143,8 +150,9 @@ async fn storm(sim: Sim, has_transactions: bool) {
         billing = Some(sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", Billing::begin(&sim)).await);
     }
     let address_trouble = addresses::trouble(&sim);
+    let store_trouble = tiers::trouble(&sim);
     nemesis.rage().await;
-    address_trouble.into_iter().for_each(|task| sim.cancel(task));
+    address_trouble.into_iter().chain(store_trouble).for_each(|task| sim.cancel(task));
     sim.grow_disks();
     sim.heal();
     sim.spawn(async |sim| lift_quotas(&sim).await);
