@@ -1,4 +1,4 @@
-//! Each client bills every trip exactly once, through kills of both coordinators, of leaders and of the application.
+//! Transactions with real clients. Each bills every trip exactly once, through kills of brokers and of the application.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,8 +8,9 @@ use rustix::process::Signal;
 use shoal_local_cluster::Process;
 
 use crate::foreign::{fetched, java, source};
-use crate::harness::{Cluster, Expect, FAILOVER, PATIENCE, eventually};
+use crate::harness::{Cluster, Expect, FAILOVER, Folder, PATIENCE, eventually, shoal};
 use crate::kcat::{kcat, records};
+use crate::upgrade::OLD_FOLDERS;
 
 const GROUP: &str = "billing";
 const NAME: &str = "biller";
@@ -33,11 +34,11 @@ fn franz_go_bills_each_trip_once() {
 
 #[test]
 fn kafka_streams_bills_each_trip_once() {
-    let mut billing = Billing::start(|cluster| {
+    let state = Folder::new();
+    let folder = state.join("streams");
+    let mut billing = Billing::start(move |bootstrap| {
         let mut java = java("java-tools");
-        java.arg(source("java/tools/Invoices.java"))
-            .args([&cluster.bootstrap(), NAME])
-            .arg(cluster.folder.join("state"));
+        java.arg(source("java/tools/Invoices.java")).args([bootstrap, NAME]).arg(&folder);
         java
     });
     billing.survives_brokers();
@@ -45,28 +46,104 @@ fn kafka_streams_bills_each_trip_once() {
     billing.expect_invoices();
 }
 
-fn java_loop(cluster: &Cluster) -> Command {
+#[test]
+fn an_operator_finds_what_holds_readers_up_and_aborts_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("invoices", 1);
+    assert_eq!(cluster.shell("shoal transaction"), "No transaction is open.\n");
+    let mut stuck =
+        cluster.folder.start("stuck", &mut python("clients/python/stuck.py", &cluster.bootstrap()));
+    stuck.prints("open");
+    cluster.shell("echo billed | shoal produce invoices");
+    let words = |line: &str| Vec::from_iter(cluster.shell(line).split_whitespace().map(str::to_owned));
+    let listed = words("shoal transaction list | tail -n +2");
+    assert_eq!([0, 1, 4, 6].map(|column| &*listed[column]), [NAME, "Ongoing", "900.0", "invoices"]);
+    assert!(words("shoal transaction describe biller").ends_with(&["invoices".into(), "0".into()]));
+    for question in
+        ["list", "describe --transactional-id biller", "describe-producers --topic invoices --partition 0"]
+    {
+        let mut tool = java("java-tools");
+        tool.args(["org.apache.kafka.tools.TransactionsCommand", "--bootstrap-server", &cluster.bootstrap()]);
+        let told = Folder::new().start("tool", tool.args(question.split(' '))).succeeds();
+        assert_eq!(
+            told.lines().filter(|line| line.contains('\t')).count(),
+            2 + usize::from(question.contains("producers")),
+            "{told}"
+        );
+    }
+    let pages =
+        (0..3).map(|broker| format!("http://{}/metrics ", cluster.layout().http_address(broker).unwrap()));
+    let metric = format!(
+        "curl -s --noproxy '*' {} | awk '/^shoal_transactions_open/ {{ n += $2 }} END {{ print n }}'",
+        String::from_iter(pages)
+    );
+    eventually("the metric", || cluster.shell(&metric) == "1\n");
+    assert_eq!(records(&cluster, "invoices").len(), 0);
+
+    cluster.shell("shoal transaction abort biller");
+    assert_eq!(
+        Vec::from_iter(records(&cluster, "invoices").into_iter().filter_map(|it| it.value)),
+        ["billed"]
+    );
+    assert!(cluster.shell("! shoal transaction abort biller").contains("has no open transaction"));
+    assert!(
+        cluster.shell("! shoal transaction describe nobody").contains("there is no transactional id nobody")
+    );
+}
+
+#[test]
+fn every_client_is_told_at_once_that_the_cluster_version_is_too_low_and_is_served_once_it_is_raised() {
+    let mut cluster = Cluster::of(1);
+    cluster.kill(&[0]);
+    let (listen, peer_listen, old) =
+        (cluster.layout().address(0), cluster.layout().peer_address(0), cluster.folder.join("old"));
+    cluster.shell(&format!("mkdir {0} && tar -xzmof {OLD_FOLDERS}/format-8.tar.gz -C {0}", old.display()));
+    let mut broker = shoal(&format!(
+        "broker --id 0 --let-everyone-in --listen {listen} --peer-listen {peer_listen} --data-dir"
+    ));
+    let mut broker = cluster.folder.start("old", broker.arg(old.join("data")));
+    broker.prints("listening for clients");
+    cluster.shell(&format!("shoal adopt --moved --join {peer_listen}"));
+    // Each would try for ever if the error were one to retry. Franz-go drops the message.
+    let clients: [(fn(&str) -> Command, _); 3] = [
+        (java_loop, "shoal raise-version"),
+        (librdkafka_loop, "shoal raise-version"),
+        (franz_loop, "UNSUPPORTED_VERSION"),
+    ];
+    for (program, words) in clients {
+        let told = Folder::new().start("client", &mut program(&cluster.bootstrap())).fails();
+        assert!(told.contains(words), "{told}");
+    }
+    assert!(cluster.shell("! shoal transaction").contains("shoal raise-version"));
+
+    cluster.shell("shoal raise-version 10 && shoal topic create billed");
+    cluster.shell("echo once | kcat -b $SHOAL_BOOTSTRAP -P -t billed -X transactional.id=biller");
+    eventually("the record", || records(&cluster, "billed").len() == 1);
+}
+
+fn java_loop(bootstrap: &str) -> Command {
     let mut java = java("java-client");
-    java.arg(source("clients/java/Billing.java")).args([&cluster.bootstrap(), NAME]);
+    java.arg(source("clients/java/Billing.java")).args([bootstrap, NAME]);
     java
 }
 
-fn librdkafka_loop(cluster: &Cluster) -> Command {
+fn librdkafka_loop(bootstrap: &str) -> Command {
+    python("clients/python/billing.py", bootstrap)
+}
+
+fn python(program: &str, bootstrap: &str) -> Command {
     let mut python = Command::new("python3");
-    python
-        .arg(source("clients/python/billing.py"))
-        .args([&cluster.bootstrap(), NAME])
-        .env("PYTHONPATH", fetched("python-client"));
+    python.arg(source(program)).args([bootstrap, NAME]).env("PYTHONPATH", fetched("python-client"));
     python
 }
 
-fn franz_loop(cluster: &Cluster) -> Command {
+fn franz_loop(bootstrap: &str) -> Command {
     let mut franz = Command::new(fetched("go-clients/billing"));
-    franz.args([&cluster.bootstrap(), NAME]);
+    franz.args([bootstrap, NAME]);
     franz
 }
 
-fn bills_each_trip_once(program: fn(&Cluster) -> Command) {
+fn bills_each_trip_once(program: fn(&str) -> Command) {
     let mut billing = Billing::start(program);
     billing.survives_brokers();
     billing.amid_a_round(Billing::replace_application);
@@ -85,18 +162,18 @@ fn bills_each_trip_once(program: fn(&Cluster) -> Command) {
 struct Billing {
     application: Process,
     cluster: Cluster,
-    program: fn(&Cluster) -> Command,
+    program: Box<dyn Fn(&str) -> Command>,
     runs: u32,
     trips: i64,
 }
 
 impl Billing {
-    fn start(program: fn(&Cluster) -> Command) -> Self {
+    fn start(program: impl Fn(&str) -> Command + 'static) -> Self {
         let mut cluster = Cluster::of(3);
         cluster.create_topic("trips", 3);
         cluster.create_topic("invoices", 3);
-        let application = cluster.folder.start("run-0", &mut program(&cluster));
-        Self { application, cluster, program, runs: 0, trips: 0 }
+        let application = cluster.folder.start("run-0", &mut program(&cluster.bootstrap()));
+        Self { application, cluster, program: Box::new(program), runs: 0, trips: 0 }
     }
 
     /// Each broker in turn, so the two coordinators and every leader are among them. Then all at once.
@@ -124,8 +201,10 @@ impl Billing {
     /// Gives the predecessor.
     fn start_successor(&mut self) -> Process {
         self.runs += 1;
-        let successor =
-            self.cluster.folder.start(&format!("run-{}", self.runs), &mut (self.program)(&self.cluster));
+        let successor = self
+            .cluster
+            .folder
+            .start(&format!("run-{}", self.runs), &mut (self.program)(&self.cluster.bootstrap()));
         std::mem::replace(&mut self.application, successor)
     }
 

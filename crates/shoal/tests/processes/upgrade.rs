@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::harness::{Cluster, Expect, shoal};
 
-const OLD_FOLDERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/old_folders");
+pub const OLD_FOLDERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/old_folders");
 
 #[test]
 fn a_folder_of_format_6_keeps_its_records_offsets_settings_and_users() {
