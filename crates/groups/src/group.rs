@@ -127,7 +127,7 @@ impl Group {
                     return Err(Refusal::NotCoordinator);
                 }
                 self.offsets.commit(cx, sender, is_member, positions)?;
-                self.pending.drop_if(cx, |_, id| partitions.contains(&id));
+                self.pending.drop_partitions(cx, &partitions);
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
@@ -172,7 +172,7 @@ impl Group {
             self.pending.drop_superseded_by(cx, ended);
             self.offsets.commit_pending(cx, self.pending.positions_of(ended));
         }
-        self.pending.drop_if(cx, |transaction, _| transaction == ended);
+        self.pending.drop_transaction(cx, ended);
     }
 
     fn forget_ended_silences(&mut self, cx: &mut Context) {
@@ -353,13 +353,13 @@ impl Group {
         let (kept, doomed) = self.used_and_unused(cx.world.image, &partitions).ok_or(Refusal::NotEmpty)?;
         *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
         self.offsets.delete_if(cx, |id, _| doomed.contains(&id));
-        self.pending.drop_if(cx, |_, id| doomed.contains(&id));
+        self.pending.drop_partitions(cx, &doomed);
         Ok(Answer::DeletedExcept(kept))
     }
 
     fn delete(&mut self, cx: &mut Context) {
         self.offsets.delete_if(cx, |_, _| true);
-        self.pending.drop_if(cx, |_, _| true);
+        self.pending.drop_partitions(cx, &self.pending.partitions());
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }

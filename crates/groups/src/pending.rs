@@ -36,7 +36,8 @@ pub struct PendingOffset {
 
 #[derive(Default)]
 pub struct Pending {
-    entries: BTreeMap<(TransactionKey, PartitionId), PendingOffset>,
+    /// None of the inner maps is empty.
+    entries: BTreeMap<TransactionKey, BTreeMap<PartitionId, PendingOffset>>,
     bytes: usize,
     next_order: u64,
     overdue: Moment,
@@ -52,11 +53,11 @@ impl Pending {
     }
 
     pub fn transactions(&self) -> BTreeSet<TransactionKey> {
-        self.entries.keys().map(|&(transaction, _)| transaction).collect()
+        self.entries.keys().copied().collect()
     }
 
     pub fn partitions(&self) -> Partitions {
-        self.entries.keys().map(|&(_, id)| id).collect()
+        self.entries.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
     pub fn add(
@@ -82,26 +83,47 @@ impl Pending {
     }
 
     /// What the transaction would commit.
-    pub fn positions_of(&self, wanted: TransactionKey) -> Committed {
-        let entries = self.entries.iter().filter(|((transaction, _), _)| *transaction == wanted);
-        entries.map(|(&(_, id), entry)| (id, entry.position.clone())).collect()
+    pub fn positions_of(&self, transaction: TransactionKey) -> Committed {
+        self.entries
+            .get(&transaction)
+            .into_iter()
+            .flatten()
+            .map(|(&id, entry)| (id, entry.position.clone()))
+            .collect()
     }
 
     /// Drops what others were to commit before this transaction commits the same offsets.
     pub fn drop_superseded_by(&mut self, cx: &mut Context, winner: TransactionKey) {
-        let is_superseded = |(&key, entry): (&(TransactionKey, PartitionId), &PendingOffset)| {
-            self.entries.get(&(winner, key.1)).is_some_and(|later| later.order > entry.order).then_some(key)
-        };
-        let doomed = BTreeSet::from_iter(self.entries.iter().filter_map(is_superseded));
-        self.drop_if(cx, |transaction, id| doomed.contains(&(transaction, id)));
+        let mut doomed = Vec::new();
+        for (&id, later) in self.entries.get(&winner).into_iter().flatten() {
+            let earlier = self
+                .entries
+                .iter()
+                .filter(|(_, offsets)| offsets.get(&id).is_some_and(|it| it.order < later.order));
+            doomed.extend(earlier.map(|(&transaction, _)| (transaction, id)));
+        }
+        self.drop_all(cx, doomed);
     }
 
-    pub fn drop_if(&mut self, cx: &mut Context, doomed: impl Fn(TransactionKey, PartitionId) -> bool) {
-        for ((transaction, id), entry) in
-            self.entries.extract_if(.., |&(transaction, id), _| doomed(transaction, id))
-        {
-            self.bytes -= weight(&entry.position);
+    pub fn drop_transaction(&mut self, cx: &mut Context, transaction: TransactionKey) {
+        let offsets = self.entries.get(&transaction).into_iter().flat_map(BTreeMap::keys);
+        self.drop_all(cx, offsets.map(|&id| (transaction, id)).collect());
+    }
+
+    /// In whichever transaction they are.
+    pub fn drop_partitions(&mut self, cx: &mut Context, partitions: &Partitions) {
+        let mut doomed = Vec::new();
+        for (&transaction, offsets) in &self.entries {
+            doomed
+                .extend(partitions.iter().filter(|id| offsets.contains_key(id)).map(|&id| (transaction, id)));
+        }
+        self.drop_all(cx, doomed);
+    }
+
+    fn drop_all(&mut self, cx: &mut Context, doomed: Vec<(TransactionKey, PartitionId)>) {
+        for (transaction, id) in doomed {
             cx.erase(Key::Pending(transaction, id));
+            self.set(transaction, id, None);
         }
     }
 
@@ -117,23 +139,23 @@ impl Pending {
             cx.wake_at(self.overdue);
             return;
         }
-        let open = self
-            .entries
-            .iter()
-            .map(|(&((id, number), _), entry)| (ProducerEpoch { id, epoch: entry.epoch }, number));
-        for (producer, number) in BTreeSet::from_iter(open) {
-            cx.ask_about_overdue(producer, number);
+        for (&(id, number), offsets) in &self.entries {
+            let epoch = offsets.values().next().expect("a transaction is kept only with its offsets").epoch;
+            cx.ask_about_overdue(ProducerEpoch { id, epoch }, number);
         }
         self.resume(cx);
     }
 
     /// In memory only.
     pub fn set(&mut self, transaction: TransactionKey, id: PartitionId, entry: Option<PendingOffset>) {
-        self.bytes -= self.entries.remove(&(transaction, id)).map_or(0, |old| weight(&old.position));
+        let offsets = self.entries.entry(transaction).or_default();
+        self.bytes -= offsets.remove(&id).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);
             self.next_order = self.next_order.max(entry.order + 1);
-            self.entries.insert((transaction, id), entry);
+            offsets.insert(id, entry);
+        } else if offsets.is_empty() {
+            self.entries.remove(&transaction);
         }
     }
 }

@@ -6,15 +6,17 @@ import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.*;
 import org.apache.kafka.common.serialization.*;
 
-/** The loads of transacting.py, with stock settings. Each takes BOOTSTRAP VERB TOPIC PARTITIONS NUMBER, and prints its figures as JSON. */
+/** The loads of transacting.py, with stock settings. Each takes BOOTSTRAP VERB TOPIC PARTITIONS NUMBER [BACKOFF-MS], and prints its figures as JSON. */
 public class Transactions {
     static String bootstrap, topic;
+    static Map<String, Object> backoff = Map.of();
     static List<TopicPartition> partitions = new ArrayList<>();
 
     public static void main(String[] args) throws Exception {
         bootstrap = args[0];
         topic = args[2];
         for (int index = 0; index < Integer.parseInt(args[3]); index++) partitions.add(new TopicPartition(topic, index));
+        if (args.length > 5) backoff = Map.of("retry.backoff.ms", args[5]);
         long number = Long.parseLong(args[4]);
         switch (args[1]) {
             case "commit" -> commit(number);
@@ -27,6 +29,7 @@ public class Transactions {
 
     static KafkaProducer<byte[], byte[]> producer(Map<String, Object> changes) {
         var settings = new HashMap<>(changes);
+        settings.putAll(backoff);
         settings.put("bootstrap.servers", bootstrap);
         var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         if (settings.containsKey("transactional.id")) producer.initTransactions();

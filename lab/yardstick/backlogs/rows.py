@@ -34,7 +34,9 @@ ROWS = {
     "lone": Row("a producer awaits each of 200 records, with zones 2 ms apart", writing.lone, 200, ms=2),
     "commits": Row("10 s of one producer's transactions over three partitions", transacting.commits, 10, 3),
     "commits-zones": Row("the same with zones 2 ms apart", transacting.commits, 10, 3, ms=2),
-    "commit-cost": Row("turns of 1 s at full speed, plain and in transactions of 100 ms", transacting.cost, 1, 3),
+    "eager": Row("as commits, with every retry after 1 ms", transacting.commits, 10, 3, backoff_ms=1),
+    "eager-zones": Row("the same with zones 2 ms apart", transacting.commits, 10, 3, ms=2, backoff_ms=1),
+    "commit-cost": Row("turns of 2 s at full speed, plain and in transactions of 100 ms", transacting.cost, 2, 3),
     "commit-rack": Row(
         "a rack loses power under 12 producers", transacting.rack_fails, 12, 9, brokers=9, floating_ips=True
     ),

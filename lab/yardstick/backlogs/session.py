@@ -54,6 +54,7 @@ class Row(NamedTuple):
     beside_writers: bool = True
     slow_reads: bool = False
     mixed: bool = False  # keys are uneven, and every segment has old values
+    backoff_ms: int | None = None  # of the retries of clients, and of Kafka's within a transaction
     floating_ips: bool = False
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
@@ -95,6 +96,8 @@ class Session:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         if self.is_kafka:
             systems.KAFKAS[self.system] |= PROMPT_KAFKA | RACK_AWARE_KAFKA | (FAR_KAFKA if self.row.far_ms else {})
+            if self.row.backoff_ms:
+                systems.KAFKAS[self.system]["add.partitions.to.txn.retry.backoff.ms"] = self.row.backoff_ms
         (self.cluster.folder / "ledgers").mkdir()
         self.cluster.build()
         if self.row.slow_reads:

@@ -20,7 +20,8 @@ def load(session: Session, verb: str, topic: str, number: int, client: str = "ja
     if client != "java":
         program = ["env", f"PYTHONPATH={BUILT.parent}/python-client", sys.executable, HERE / "commits.py"]
     servers = ",".join(f"{host}:{systems.CLIENT_PORT}" for host in session.cluster.bootstrap)
-    return session.command(*program, servers, verb, topic, session.widths[topic], number)
+    backoff = [session.row.backoff_ms] if session.row.backoff_ms else []
+    return session.command(*program, servers, verb, topic, session.widths[topic], number, *backoff)
 
 
 def figures(session: Session, command: list[str]) -> Json:

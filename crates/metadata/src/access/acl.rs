@@ -12,8 +12,8 @@ pub enum ResourceKind {
     Topic = 2,
     Group,
     Cluster,
-    // Nothing asks about these three, but tools make ACLs for them along with the others.
     TransactionalId,
+    // Nothing asks about these two, but tools make ACLs for them along with the others.
     DelegationToken,
     User,
 }

@@ -27,6 +27,7 @@ const PREFIXED: i8 = 4;
 pub const EXAMPLES: &str = "\
 A producer: shoal acl allow billing write --topic invoices
 A consumer: shoal acl allow audit read --topic 'invoices*' --group audit
+One with transactions: shoal acl allow billing write --topic invoices --transactional-id 'billing*'
 An onlooker: shoal acl allow oncall describe --cluster --topic '*' --group '*'";
 
 pub type Args = super::Family<Action>;
@@ -81,6 +82,9 @@ struct Resources {
     /// A name, a prefix followed by *, or *
     #[arg(long)]
     group: Vec<String>,
+    /// A name, a prefix followed by *, or *
+    #[arg(long, value_name = "ID")]
+    transactional_id: Vec<String>,
     /// The cluster itself: its status, settings, users and ACLs
     #[arg(long)]
     cluster: bool,
@@ -132,11 +136,12 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
 
 impl Grant {
     fn acls(&self, permission: i8) -> Vec<AclCreation> {
-        let Resources { topic, group, cluster } = &self.resources;
+        let Resources { topic, group, transactional_id, cluster } = &self.resources;
         let topics = topic.iter().map(|name| (ResourceKind::Topic, name.as_str()));
         let groups = group.iter().map(|name| (ResourceKind::Group, name.as_str()));
         let cluster = cluster.then_some((ResourceKind::Cluster, ResourceKind::CLUSTER_NAME));
-        let acls = topics.chain(groups).chain(cluster).flat_map(|(kind, name)| {
+        let ids = transactional_id.iter().map(|name| (ResourceKind::TransactionalId, name.as_str()));
+        let acls = topics.chain(groups).chain(ids).chain(cluster).flat_map(|(kind, name)| {
             let prefix = name.strip_suffix('*').filter(|prefix| !prefix.is_empty());
             self.operations.iter().map(move |&operation| {
                 AclCreation::default()

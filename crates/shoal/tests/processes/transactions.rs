@@ -71,6 +71,8 @@ fn an_operator_finds_what_holds_readers_up_and_aborts_it() {
             "{told}"
         );
     }
+    cluster.shell("shoal group seek audit invoices 0");
+    assert!(cluster.shell("shoal group why audit").contains(r#"The transaction of "biller" is unfinished"#));
     let pages =
         (0..3).map(|broker| format!("http://{}/metrics ", cluster.layout().http_address(broker).unwrap()));
     let metric = format!(

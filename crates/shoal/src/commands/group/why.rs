@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 use shoal_base::Offset;
-use shoal_client::{Client, Edge, Group, Position, Scope, Setting};
+use shoal_client::{Client, Edge, Group, Position, Scope, Setting, Transaction};
 use shoal_metadata::words::count;
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +40,8 @@ struct Stuck {
     record: Option<serde_json::Value>,
     retention: String,
     skip: Option<String>,
+    /// The transactional id of the oldest unfinished transaction in the partition.
+    transaction: Option<String>,
 }
 
 pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
@@ -60,8 +62,14 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     }
     still.sort_by_key(|it| std::cmp::Reverse(it.lag));
     let (stuck_partitions, mut stuck) = (still.len(), Vec::new());
+    // A cluster whose version is too low has none.
+    let transactions = client.transactions(false).await.map_or(Vec::new(), |it| it.found);
     for position in still.into_iter().take(MOST_SHOWN) {
-        stuck.push(examine(client, name, position).await?);
+        let is_there = |it: &&Transaction| {
+            it.partitions.get(&position.topic).is_some_and(|it| it.contains(&position.partition))
+        };
+        let transaction = transactions.iter().find(is_there).map(|it| it.transactional_id.clone());
+        stuck.push(Stuck { transaction, ..examine(client, name, position).await? });
     }
     Ok(Diagnosis { group: name.to_owned(), members: members.len(), lag, stuck_partitions, stuck })
 }
@@ -90,6 +98,7 @@ async fn examine(client: &Client, group: &str, position: Position) -> Result<Stu
         retention,
         skip: skip.transpose()?,
         record: found.map(|it| it.json),
+        transaction: None,
         position,
     })
 }
@@ -142,14 +151,22 @@ pub fn explain(Diagnosis { group, members, lag, stuck_partitions, stuck }: &Diag
         (.., 0) => format!("{group} has no members, and is behind in {partitions}."),
         _ => format!("{group} is behind in {partitions}, and committed nothing there for {WATCH:?}."),
     }];
-    for Stuck { position, missed, record, retention, skip } in stuck {
+    for Stuck { position, missed, record, retention, skip, transaction } in stuck {
         let Position { topic, partition, committed, lag, .. } = position;
         lines.push(format!(
             "\n{topic}-{partition} stands at offset {committed}, with a lag of {}.",
             super::records(*lag)
         ));
         lines.extend((*missed > 0).then(|| format!("  The first {missed} of those have been deleted.")));
-        let (Some(record), Some(skip)) = (record, skip) else { continue };
+        if let Some(id) = transaction {
+            lines.push(format!("  The transaction of {id:?} is unfinished here, and read_committed consumers wait for it; see `shoal transaction`."));
+        }
+        let (Some(record), Some(skip)) = (record, skip) else {
+            lines.extend(
+                transaction.is_none().then(|| "  No record follows that a consumer would be given.".into()),
+            );
+            continue;
+        };
         // JSON leaves some control characters as they are.
         let text = record.to_string().replace(char::is_control, "\u{fffd}");
         lines.push(format!("  The next record: {}", console::truncate_str(&text, LONGEST_RECORD_SHOWN, "…")));
