@@ -1,1 +1,58 @@
-# Transactions
+# A commit in two synced writes
+
+**The problem.** Kafka Streams with `exactly_once_v2` billed 0 of 1,000 trips, since Shoal had no transactions. Kafka's protocol could not simply be copied. It puts five replicated writes between two commits of one
+producer: the added partitions, the records, the decision, the markers and the completion. Kafka's are acknowledged from memory. Each of ours is two rounds of syncs, about 1 ms on loopback and 6 ms between zones.
+
+**The decision.** Only the records and the decision are on the path, and in the explicit flow the beginning too. [The guide](../docs/transactions.md) says what is promised.
+
+## What became of each write
+
+| Kafka's write | Here | What stands in for it |
+|---|---|---|
+| The added partitions | None, for partitions that the producer has used lately | Each decision also records these *usual* partitions. A new coordinator sends its first markers to all of them. A leader that asks about an overdue transaction starts its time-out. |
+| The markers | Beside the next transaction | A permit brings the markers that its leader may lack. They precede the new records in one log, so whatever commits those commits them. |
+| The completion | Within a second, unless the next decision takes it along | Markers are numbered for each id, and a log remembers each producer's last. A repeated one ends nothing. |
+
+The numbers also replace Kafka's fence of coordinator epochs. A deposed coordinator can give only permits of one number, and its successor sends a marker of that number to every partition that could have one.
+So a permit needs no confirmation that the coordinator still leads, which saves a round trip.
+
+## Options
+
+All were weighed by reasoning or in the model. Only the chosen ones were built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where the list of partitions is safe | A superset on record, and the exact list in memory | Only in memory, until the decision: every failover must then abort, and Redpanda once committed a part that way. Written beside the append: the records of a refused transaction are then in the log, and in the explicit flow they join the next one. |
+| When a transaction that began unsynced is noticed after a failover | At its end, or when a leader asks | Treating every loaded id as open: its time-out would fence producers that were only idle. |
+| An unsynced beginning in the explicit flow | No | After a failover, an abort could be of a transaction whose beginning was lost, or follow a commit whose answer was. One must succeed and the other must not. The write is free anyway, by the next row. |
+| The last marker, in the explicit flow | AddPartitionsToTxn waits for it, beside its own write | Without a new epoch, a leader cannot tell the next transaction's first batch from the last one's. Asking for every batch costs each a round trip. |
+| Writing the beginning without waiting for it | No: only after a second | Its sync would begin just before that of the records, which would queue behind it. |
+| A permit given ahead, with the marker | No | It would save the leader's question, 2 ms of 16 between zones. But the coordinator would no longer know the exact list, so each transaction would put a marker into every usual partition. |
+| How a leader finds the coordinator from a batch in its log | The producer id modulo 50 is the coordinator's partition | Storing the transactional id in each partition's producer state: 512 bytes for each, in checkpoints and transfers. |
+| Offsets in a transaction | Ordinary records of the group, keyed by producer and number | Transactional batches and markers in `__consumer_offsets`, as in Kafka: loading and compaction would have to know of them. |
+| An answer while markers are under way | Held, and woken by the confirmation | CONCURRENT_TRANSACTIONS, on which clients sleep. It is still given after 2 s. |
+| A commit by a producer that has timed out | PRODUCER_FENCED, though it may take a new epoch and go on | TRANSACTION_ABORTABLE is truer, but Kafka Streams recovers only from being fenced. |
+
+## One runtime
+
+Groups had loading, replication and failover mixed with their own rules. `crates/coordinator` now has those, behind one trait, and both coordinators use it. So do the requests that wait for them (`api/src/inquiries.rs`).
+
+## The model
+
+`testing/model/src/transactions.rs` was written first. It has one producer, a deposed coordinator that goes on answering, leaders that lose their uncommitted records, and requests that arrive again at any time.
+
+| States | Implicit flow | Explicit flow |
+|---|--:|--:|
+| Two transactions, two partitions, one failure of the coordinator | 1.4 million | 154,000 |
+| Three transactions, one partition, one failure of each kind and a time-out | 270,000 | 9,000 |
+| The first, with two failures of the coordinator, one of a leader and a time-out (`--ignored`) | 34 million | 4.6 million |
+
+Each of twelve rules breaks a promise when it is switched off. The model has no groups, no second producer, and no end of epochs.
+
+## Wrong guesses
+
+- That a deposed coordinator could answer AddPartitionsToTxn from memory, as it gives permits. It does not know of the marker that its successor has under way, so the next write joins the last transaction.
+  The first model let only leaders ask it. Reading the code beside the model showed the gap, and the rule is now in both.
+- That guarding EndTxn and the two additions against late requests was enough. The simulator found, in 2 seeds of 100, a late TxnOffsetCommit of the explicit flow that landed in a later transaction and moved
+  the offset back. The group's coordinator now has the same rule about connections (`groups/src/producer_connections.rs`).
+- That groups could take unconfirmed permits too. They keep no number once a marker has ended their offsets, so a late permit would reopen them. Theirs are confirmed.

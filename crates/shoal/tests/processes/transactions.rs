@@ -17,6 +17,9 @@ const NAME: &str = "biller";
 /// Of one round. A transaction takes ten at most.
 const TRIPS: i64 = 1500;
 
+/// For a list of brokers.
+type Program = fn(&str) -> Command;
+
 #[test]
 fn java_bills_each_trip_once() {
     bills_each_trip_once(java_loop);
@@ -107,7 +110,7 @@ fn every_client_is_told_at_once_that_the_cluster_version_is_too_low_and_is_serve
     broker.prints("listening for clients");
     cluster.shell(&format!("shoal adopt --moved --join {peer_listen}"));
     // Each would try for ever if the error were one to retry. Franz-go drops the message.
-    let clients: [(fn(&str) -> Command, _); 3] = [
+    let clients: [(Program, _); 3] = [
         (java_loop, "shoal raise-version"),
         (librdkafka_loop, "shoal raise-version"),
         (franz_loop, "UNSUPPORTED_VERSION"),
@@ -145,7 +148,7 @@ fn franz_loop(bootstrap: &str) -> Command {
     franz
 }
 
-fn bills_each_trip_once(program: fn(&str) -> Command) {
+fn bills_each_trip_once(program: Program) {
     let mut billing = Billing::start(program);
     billing.survives_brokers();
     billing.amid_a_round(Billing::replace_application);
