@@ -149,8 +149,10 @@ impl Leading {
         (led.retention, led.recorded, led.wanted) = (retention, recorded, led.wanted.merged(recorded));
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
         led.uploads.configure(config);
-        if !led.bad_objects.is_empty() || !image.tiers.bad_objects_of(id).is_empty() {
+        // A proposal that was on its way may have raised an alarm that is over.
+        if led.bad_objects != image.tiers.bad_objects_of(id) {
             self.unrecorded.insert(id);
+            self.has_news = true;
         }
         self.review_soon(now);
     }

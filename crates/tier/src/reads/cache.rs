@@ -164,8 +164,9 @@ impl Cache {
             .filter_map(|(_, (_, slot))| if let Cached::Listing(it) = &slot.cached { Some(it) } else { None })
     }
 
-    pub fn forget_listings(&mut self, id: PartitionId) {
-        self.retain(|of, slot| of != id || !matches!(slot.cached, Cached::Listing(_)));
+    /// They would hide that an object has been put back, even one in whose place another was read.
+    pub fn forget_names(&mut self, id: PartitionId) {
+        self.retain(|of, slot| of != id || matches!(slot.cached, Cached::Block(..)));
     }
 
     fn retain(&mut self, keeps: impl Fn(PartitionId, &Slot) -> bool) {

@@ -157,7 +157,7 @@ impl Loads {
                     let offsets = from..block.end.min(offsets.end);
                     from = offsets.end;
                     let Some(pieces) = pieces else {
-                        self.note_bad(now, id, BadObject { offsets, is_missing: false });
+                        self.note_bad(now, id, BadObject { offsets, is_missing: false }, cache);
                         continue;
                     };
                     self.findings.push((id, Finding::Sound(offsets.clone(), object.name.end)));
@@ -166,15 +166,14 @@ impl Loads {
             }
             (what, Outcome::Bad { is_missing }) => {
                 let end = if let What::Blocks(object, _) = what { object.name.end } else { offsets.end };
-                // What is known of the object would hide that it has been put back.
-                cache.forget(id);
-                self.note_bad(now, id, BadObject { offsets: offsets.start..end, is_missing });
+                self.note_bad(now, id, BadObject { offsets: offsets.start..end, is_missing }, cache);
             }
             _ => unreachable!("a job's outcome is of its kind"),
         }
     }
 
-    pub fn note_bad(&mut self, now: Moment, id: PartitionId, bad: BadObject) {
+    pub fn note_bad(&mut self, now: Moment, id: PartitionId, bad: BadObject, cache: &mut Cache) {
+        cache.forget_names(id);
         mark!("tier: an object is missing", if bad.is_missing);
         mark!("tier: an object is corrupt", if !bad.is_missing);
         self.fail(now, id, bad.offsets.clone());

@@ -223,9 +223,12 @@ impl Reads {
             Some(holder) => (holder.until, false),
             None => (listing.next_boundary(offset).min(offsets.end), true),
         };
-        // The page would hide that the object has been put back.
-        self.cache.forget_listings(place.id);
-        self.loads.note_bad(place.now, place.id, BadObject { offsets: offset..end, is_missing });
+        self.loads.note_bad(
+            place.now,
+            place.id,
+            BadObject { offsets: offset..end, is_missing },
+            &mut self.cache,
+        );
         Step::Failed
     }
 
