@@ -61,6 +61,7 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
+        Refusal::EndsElsewhere => ErrorCode::OffsetOutOfRange,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
         // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
         // sends it again, and so stores it twice without a word. This error reaches the application.
@@ -72,6 +73,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let message = match refusal {
             Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
+            Refusal::EndsElsewhere => Some("The log does not end where this copy begins."),
             Refusal::Overdue => {
                 Some("The replicas are overloaded or cut off, and do not confirm writes in time.")
             }

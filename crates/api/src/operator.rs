@@ -7,12 +7,13 @@ use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
-use shoal_metadata::{Absence, Admin, Image, Operation, QuorumStatus};
-use shoal_status::{Happening, Leaderless, Question, Status, Viewpoint};
+use shoal_metadata::{Absence, Admin, Image, Mirror, MirrorChange, Operation, QuorumStatus};
+use shoal_status::{Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::security::{all_credentials, copied_credential};
 use crate::{Api, topics};
 
 const UNCONFIRMED: &str = "waiting for the controller to confirm that its metadata is current";
@@ -59,6 +60,19 @@ impl Handler for EnvelopeRequest {
             }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
+            Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
+                .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
+            Ok(Question::Mirror { change: asked }) => match mirroring(image, asked) {
+                Ok(step) => return change(api, call, vec![step]),
+                Err(failure) => refuse(failure),
+            },
+            Ok(Question::Credentials) => {
+                all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
+            }
+            Ok(Question::SetCredential { user, hash, credential }) => match copied_credential(api, user, hash, credential) {
+                Ok(step) => return change(api, call, vec![step]),
+                Err(failure) => refuse(failure),
+            },
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
@@ -121,6 +135,15 @@ fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Fa
     }
     api.excused = Some(current.clone());
     Ok(())
+}
+
+/// An older controller could not even read the request.
+fn mirroring(image: &Image, change: MirrorChange) -> Result<Admin, Failure> {
+    Mirror::check_exists_in(image.version)?;
+    if matches!(&change, MirrorChange::Create { name, .. } if topics::is_internal(name)) {
+        return Err(Failure::new(ErrorCode::InvalidRequest, "The brokers' own topics cannot be mirrored."));
+    }
+    Ok(Admin::Mirror(Box::new(change)))
 }
 
 fn absence_has_ended() -> Failure {

@@ -100,6 +100,11 @@ pub(crate) fn refuse_internal(topic: &Topic) -> Result<(), Failure> {
     }
 }
 
+pub(crate) fn refuse_mirrored(topic: &Topic) -> Result<(), Failure> {
+    const MIRRORED: &str = "This topic is mirrored from another cluster, and takes no writes until `shoal mirror promote`.";
+    if topic.is_mirrored() { Err(Failure::new(ErrorCode::PolicyViolation, MIRRORED)) } else { Ok(()) }
+}
+
 pub(crate) fn to_wire(brokers: impl Iterator<Item = BrokerId>) -> Vec<messages::BrokerId> {
     brokers.map(|broker| broker.0.into()).collect()
 }

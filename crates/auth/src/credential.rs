@@ -121,6 +121,11 @@ impl Credential {
         Self { hash, iterations: Self::USUAL_ITERATIONS, salt: salt.into(), stored_key, server_key }
     }
 
+    /// For one that a client has sent whole.
+    pub fn has_possible_keys(&self) -> bool {
+        [&self.stored_key, &self.server_key].iter().all(|key| key.len() == self.hash.output_bytes())
+    }
+
     pub fn salt(&self) -> &[u8] {
         &self.salt
     }

@@ -32,8 +32,8 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     config: Config,
     cache: Mutex<Cache>,
-    /// At most one for each address, with no request outstanding.
-    idle: Mutex<HashMap<String, Connection>>,
+    /// By address, with no request outstanding. There are as many as have been in use at once.
+    idle: Mutex<HashMap<String, Vec<Connection>>>,
     informants: Mutex<Informants>,
     /// Takes new connections for [`Target::Any`] round the brokers, so that a retry never meets the same dead one.
     turn: AtomicUsize,
@@ -99,9 +99,8 @@ impl Client {
             return self.call_any(request).await;
         }
         let (address, mut connection) = self.take_connection(target).await?;
-        let response = self.call_on(&mut connection, request).await?;
-        self.0.idle.lock().unwrap().insert(address, connection);
-        Ok(response)
+        let response = self.call_on(&mut connection, request).await;
+        self.put_back(address, connection, response)
     }
 
     /// One attempt at requests that are all in flight together. `read` gets each answer that comes, in order.
@@ -113,17 +112,30 @@ impl Client {
     ) -> Result<()> {
         let (address, mut connection) = self.take_connection(target).await?;
         requests.iter().try_for_each(|request| connection.send(request))?;
-        for index in 0..requests.len() {
-            let response = timeout(self.config().request_timeout, connection.receive::<R>()).await;
-            read(index, response.map_err(|_| Error::TimedOut)??);
+        let reading = async {
+            for index in 0..requests.len() {
+                let response = timeout(self.config().request_timeout, connection.receive::<R>()).await;
+                read(index, response.map_err(|_| Error::TimedOut)??);
+            }
+            Ok(())
+        };
+        let outcome = reading.await;
+        self.put_back(address, connection, outcome)
+    }
+
+    /// If one connection has failed, the others to that address are no better.
+    fn put_back<T>(&self, address: String, connection: Connection, outcome: Result<T>) -> Result<T> {
+        let mut idle = self.0.idle.lock().unwrap();
+        match outcome {
+            Ok(_) => idle.entry(address).or_default().push(connection),
+            Err(_) => _ = idle.remove(&address),
         }
-        self.0.idle.lock().unwrap().insert(address, connection);
-        Ok(())
+        outcome
     }
 
     async fn take_connection(&self, target: Target<'_>) -> Result<(String, Connection)> {
         let address = self.address(target).ok_or(Error::NoRoute)?;
-        let idle = self.0.idle.lock().unwrap().remove(&address);
+        let idle = self.0.idle.lock().unwrap().get_mut(&address).and_then(Vec::pop);
         let connection = match idle {
             Some(connection) => connection,
             None => Connection::open(&address, self.config()).await?,

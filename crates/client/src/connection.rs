@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use anyhow::anyhow;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use kafka_protocol::messages::{ApiVersionsRequest, RequestHeader, ResponseHeader};
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes, VersionRange};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -100,7 +100,10 @@ impl Connection {
     fn version<R: Request>(&self) -> Result<i16> {
         let theirs = self.versions.iter().find(|(key, _)| *key == R::KEY);
         let shared = theirs.map(|(_, range)| range.intersect(&R::VERSIONS));
-        shared.filter(|range| !range.is_empty()).map(|range| range.max).ok_or(Error::Unsupported(R::KEY))
+        let newest = shared.filter(|range| !range.is_empty()).ok_or(Error::Unsupported(R::KEY))?.max;
+        // Later versions of these two know topics only by their ids.
+        let names_topics = [ApiKey::OffsetCommit as i16, ApiKey::OffsetFetch as i16].contains(&R::KEY);
+        Ok(if names_topics { newest.min(9) } else { newest })
     }
 
     /// Queues a request. It goes out while [`Self::receive`] waits. After any error, drop the connection.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kafka_protocol::ResponseError::{
-    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed,
+    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed, UnsupportedVersion,
 };
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -62,6 +62,11 @@ pub struct Position {
     pub topic: String,
     pub partition: i32,
     pub committed: i64,
+    #[serde(skip)]
+    pub leader_epoch: i32,
+    /// What Kafka calls the commit's metadata.
+    #[serde(skip)]
+    pub note: String,
     pub end: Option<i64>,
     pub lag: Option<i64>,
 }
@@ -151,9 +156,12 @@ impl Client {
         // Each of the two protocols has its own request, which finds only its own groups.
         let classic =
             self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
-        let modern = self
-            .call_once(there, &ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone()))
-            .await?;
+        let request = ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone());
+        let modern = match self.call_once(there, &request).await {
+            // Kafka 3 has only the classic protocol.
+            Err(Error::Unsupported(_)) => Default::default(),
+            outcome => outcome?,
+        };
         let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
         let request = OffsetFetchRequest::default().with_groups(ids.into_iter().map(everything).collect());
         let committed = self.call_once(there, &request).await?;
@@ -163,7 +171,7 @@ impl Client {
         let codes = codes.chain(modern.groups.iter().map(|it| (&it.group_id, it.error_code)));
         for (id, code) in codes.chain(committed.groups.iter().map(|it| (&it.group_id, it.error_code))) {
             match ResponseError::try_from_code(code) {
-                Some(GroupIdNotFound) => {}
+                Some(GroupIdNotFound | UnsupportedVersion) => {}
                 Some(GroupAuthorizationFailed | TopicAuthorizationFailed) => {
                     _ = forbidden.insert(id.to_string())
                 }
@@ -190,6 +198,8 @@ impl Client {
                     topic: topic.name.to_string(),
                     partition: it.partition_index,
                     committed: it.committed_offset,
+                    leader_epoch: it.committed_leader_epoch,
+                    note: it.metadata.as_deref().unwrap_or_default().to_owned(),
                     end: None,
                     lag: None,
                 })
@@ -236,7 +246,7 @@ impl Client {
         .await
     }
 
-    async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
+    pub async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
         self.call(Target::Any, &find_coordinator(group), found_coordinator).await.map(Target::Broker)
     }
 }

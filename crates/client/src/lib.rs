@@ -19,7 +19,7 @@ mod security;
 
 use std::time::Duration;
 
-pub use admin::NewTopic;
+pub use admin::{NewTopic, topic_name};
 pub use client::{Client, Target};
 pub use configs::{Scope, Setting};
 pub use connection::Connection;

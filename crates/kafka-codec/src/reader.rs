@@ -53,13 +53,20 @@ impl<'a> Reader<'a> {
 
     /// Passes the tagged fields that end every structure of a flexible version.
     pub fn skip_tags(&mut self) -> Result<(), Malformed> {
+        self.tagged_field(0).map(drop)
+    }
+
+    /// Passes them likewise, and gives the one with this tag.
+    pub fn tagged_field(&mut self, wanted: i32) -> Result<Option<&'a [u8]>, Malformed> {
+        let mut found = None;
         if self.flexible {
             for _ in 0..self.varint()? {
-                let (_tag, size) = (self.varint()?, self.varint()?);
-                self.take(size as usize)?;
+                let (tag, size) = (self.varint()?, self.varint()?);
+                let field = self.take(size as usize)?;
+                found = (tag == wanted as u32).then_some(field).or(found);
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     fn length(&mut self) -> Result<i64, Malformed> {

@@ -91,6 +91,7 @@ impl Image {
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
+        records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
         records
     }
 
@@ -356,6 +357,7 @@ impl Image {
                 let (config, partitions, floors, pinned, election_histories) = Default::default();
                 let topic = Topic {
                     began_narrow: false,
+                    mirror: None,
                     id,
                     uuid,
                     name,
@@ -373,6 +375,10 @@ impl Image {
             Record::TopicConfigured(id, config) => {
                 self.edit_topic(id, |topic| topic.config = *config);
                 self.inherit(id);
+                delta.topics.push(id);
+            }
+            Record::TopicMirrored(id, mirror) => {
+                self.edit_topic(id, |topic| topic.mirror = Some(mirror));
                 delta.topics.push(id);
             }
             Record::TopicDeleted(id) => {

@@ -100,4 +100,5 @@ pub enum Record {
     TopicBegan(TopicId, LeaderEpoch),
     /// Those of the broker's present run.
     ListenersReported(BrokerId, crate::Listeners),
+    TopicMirrored(TopicId, Box<crate::Mirror>),
 }

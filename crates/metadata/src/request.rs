@@ -288,6 +288,7 @@ pub enum Admin {
         /// Of its [health](crate::BrokerHealth::since). It keeps a late request from excusing a later absence.
         since: Duration,
     },
+    Mirror(Box<crate::MirrorChange>),
 }
 
 /// The items are separated by commas.

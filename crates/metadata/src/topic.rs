@@ -2,10 +2,10 @@
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
+use shoal_base::{LeaderEpoch, Offset, PartitionId, Retention, TopicId};
 use uuid::Uuid;
 
-use crate::{ElectionHistory, Partition, Partitions, TopicConfig};
+use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -27,6 +27,9 @@ pub struct Topic {
     /// Nobody chose its count of copies, and the cluster was too small for the default.
     #[serde(skip)]
     pub(crate) began_narrow: bool,
+    /// It stays after a promotion.
+    #[serde(skip)]
+    pub mirror: Option<Box<Mirror>>,
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.
@@ -72,6 +75,19 @@ impl Topic {
     /// Whether its partitions gain copies, up to the default, as the cluster grows.
     pub fn widens(&self) -> bool {
         self.began_narrow || self.name == Self::OF_GROUPS
+    }
+
+    /// Whether only a mirror may write to it.
+    pub fn is_mirrored(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| !mirror.is_promoted)
+    }
+
+    /// A mirrored topic begins where its source does, so nothing in it expires by itself.
+    pub fn retention(&self) -> Retention {
+        match self.is_mirrored() {
+            true => Retention { max_age: None, max_bytes: None, ..self.config.retention },
+            false => self.config.retention,
+        }
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use shoal_auth::{Credential, Hash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -55,6 +56,19 @@ pub enum Question {
     Coordinators,
     /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
     IsCurrent,
+    /// Gives a [`MirroredTopic`](crate::MirroredTopic) for each such topic. It is refused before cluster version 10.
+    Mirrors,
+    Mirror {
+        change: shoal_metadata::MirrorChange,
+    },
+    /// Gives each user's [`Credential`]s, by name. Only a super user may ask.
+    Credentials,
+    /// Gives a user the password that it has in another cluster, or had in a backup. `None` removes the one of that hash.
+    SetCredential {
+        user: String,
+        hash: Hash,
+        credential: Option<Credential>,
+    },
 }
 
 /// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the

@@ -87,7 +87,8 @@ fn plan(
     topics::refuse_internal(topic)?;
     let partition = topics::partition_of(topic, asked.partition_index)?;
     let leading = replicas.leading(partition)?;
-    if !topic.config.retention.delete {
+    // A compacted topic may begin anywhere, and so must its copy.
+    if !topic.config.retention.delete && !topic.is_mirrored() {
         return Err(ErrorCode::PolicyViolation.into());
     }
     let before = match asked.offset {

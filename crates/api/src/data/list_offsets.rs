@@ -17,7 +17,7 @@ use shoal_kafka_codec::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
-use shoal_metadata::Operation;
+use shoal_metadata::{Mirror, Operation};
 use shoal_records::Records;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 
@@ -345,7 +345,13 @@ impl Question {
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
-        let (epoch, offset) = match asked {
+        let mirror = replicas.image().topic(self.id?.topic).and_then(|topic| topic.mirror.as_deref());
+        let (epoch, offset) = match (asked, mirror) {
+            // The source's records have the same offsets here, up to the promotion.
+            (0.., Some(Mirror { is_promoted: false, .. })) if asked != epoch.0 => (asked, Offset::MAX),
+            (0.., Some(&Mirror { first_epoch, .. })) if asked < first_epoch.0.min(epoch.0) => {
+                (asked, log.first_batch_after(LeaderEpoch(first_epoch.0 - 1)).max(log.start()))
+            }
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
             _ if !(0..epoch.0).contains(&asked) => return Ok(Some(NOTHING)),

@@ -1,6 +1,7 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
+mod copies;
 mod fetch;
 mod gaps;
 mod given_up;

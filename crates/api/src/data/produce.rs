@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use shoal_base::{Frame, Moment, Now, PartitionId, Sequence, prefetch_value};
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
-use shoal_metadata::Operation;
+use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
@@ -63,6 +64,7 @@ struct Entry {
 
 enum Stage {
     Checked(Validated),
+    Copied(Copied),
     Appended { broker_time: bool, records: u32, first_record: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
@@ -84,6 +86,7 @@ impl Produce {
             entries: SmallVec::new(),
         });
         let mut allowance = Allowance { bytes: MOST_INFLATED, is_overdue };
+        let mut copies_left = Mirror::MOST_BATCHES;
         for _ in 0..body.array()? {
             let topic = match header.version {
                 13.. => TopicKey::Id(body.uuid()?),
@@ -99,10 +102,12 @@ impl Produce {
                     return Err(Malformed::Undecodable("it names too many partitions".into()));
                 }
                 let (index, records) = (body.i32()?, body.bytes()?.unwrap_or_default());
-                body.skip_tags()?;
-                let stage = check(records, acks, header.version, &mut allowance);
-                let sequence = stage.as_ref().ok().and_then(|it| it.batch.header().sequence());
-                let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
+                let stage = match body.tagged_field(MIRROR_TAG)? {
+                    Some(tag) => Copied::read(tag, records, &mut copies_left).map(Stage::Copied),
+                    None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
+                };
+                let stage = stage.unwrap_or_else(Stage::Failed);
+                let sequence = if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -248,10 +253,16 @@ impl Entry {
         let Validated { mut batch, all_keyed, timestamps, first_record, largest_inflated, .. } =
             match mem::replace(&mut self.stage, taken) {
                 Stage::Checked(validated) => validated,
+                Stage::Copied(copied) => {
+                    admit_copy(replicas.image(), &to.rights, topic)?;
+                    self.stage = Stage::Appended { broker_time: false, records: copied.records(), first_record: 0 };
+                    return Ok(replicas.append_copies(now, id, copied.log_end, copied.batches, waiter)?);
+                }
                 Stage::Failed(failure) => return Err(failure),
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
+        topics::refuse_mirrored(topic)?;
         let is_too_large = self.has_outgrown || batch.len() > topic.config.max_batch_bytes;
         self.id = (!is_too_large).then_some(id);
         let fitness = if is_too_large {

@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
-use shoal_metadata::{Operation, Topic};
+use shoal_metadata::{MIRROR_TAG, Operation, Topic};
 
 use super::inquiries::partition_code;
 use super::{caller, owned};
@@ -20,8 +20,14 @@ impl Handler for OffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let request = *self;
         let (mut positions, mut errors) = (Committed::new(), Vec::new());
+        let is_copied = request.unknown_tagged_fields.contains_key(&MIRROR_TAG);
         for asked in &request.topics {
             let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
+            // A mirror that has yet to hear of a promotion must not take a group back.
+            let topic = topic.and_then(|topic| match is_copied && !topic.is_mirrored() {
+                true => Err(ErrorCode::PolicyViolation),
+                false => Ok(topic),
+            });
             for partition in &asked.partitions {
                 let checked = topic.and_then(|topic| position(topic, partition));
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
-use shoal_metadata::{Admin, Caller, Image, Operation, ResourceKind};
+use shoal_metadata::{Admin, Caller, Image, MirrorChange, Operation, ResourceKind};
 
 use crate::failure::Failure;
 
@@ -113,6 +113,14 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
         Admin::ChangeQuotas { entity, changes } => format!("give {entity:?} the quotas {changes:?}"),
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
+        Admin::Mirror(change) => {
+            let named = |uuid| image.topic_with_uuid(uuid).map_or("a deleted topic".into(), |it| topic(&it.id));
+            match &**change {
+                MirrorChange::Create { name, source, .. } => format!("mirror topic {name:?} from {source:?}"),
+                MirrorChange::Follow { topic, .. } => format!("keep {} like its source", named(*topic)),
+                MirrorChange::Promote { topic, .. } => format!("promote {}", named(*topic)),
+            }
+        }
         Admin::RaiseVersion(version) => format!("raise the cluster version to {version}"),
     }
 }

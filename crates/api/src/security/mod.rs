@@ -20,3 +20,4 @@ pub(crate) use login::{Logins, is_for_strangers};
 pub use password_checks::{CheckedPassword, PasswordCheck};
 pub use policy::{Passwords, Policy};
 pub(crate) use rights::Rights;
+pub(crate) use users::{all_credentials, copied_credential};

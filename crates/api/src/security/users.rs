@@ -15,8 +15,9 @@ use shoal_kafka_codec::messages::{
     DescribeUserScramCredentialsResponse,
 };
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Image};
 
+use super::Rights;
 use super::acls::enforced;
 use super::unheard::Success;
 use crate::Api;
@@ -74,15 +75,12 @@ impl Handler for AlterUserScramCredentialsRequest {
         let mentions = named_in(&self);
         let deletions = self.deletions.iter().map(|asked| (&asked.name, (asked.mechanism, None)));
         let upsertions = self.upsertions.iter().map(|asked| (&asked.name, (asked.mechanism, Some(asked))));
-        let passwords = api.logins.policy.passwords.as_ref();
         let steps =
             BTreeMap::from_iter(deletions.chain(upsertions)).into_iter().map(|(user, (mechanism, new))| {
                 if mentions[user] > 1 {
                     return Err(named_twice());
                 }
-                if passwords.is_some_and(|passwords| passwords.is_fixed(user)) {
-                    return Err(unacceptable("This user's password is the brokers' SHOAL_ADMIN_PASSWORD."));
-                }
+                check_user(api, user)?;
                 let step = change(user, mechanism, new)?;
                 new.map_or(Ok(()), |_| enforced(api)).map(|()| step)
             });
@@ -101,11 +99,43 @@ impl Handler for AlterUserScramCredentialsRequest {
     }
 }
 
-fn change(user: &str, mechanism: i8, new: Option<&ScramCredentialUpsertion>) -> Result<Admin, Failure> {
+fn check_user(api: &Api, user: &str) -> Result<(), Failure> {
+    if api.logins.policy.passwords.as_ref().is_some_and(|passwords| passwords.is_fixed(user)) {
+        return Err(unacceptable("This user's password is the brokers' SHOAL_ADMIN_PASSWORD."));
+    }
     // As a principal, `*` is everyone.
     if user.is_empty() || user == "*" || user.len() > MAX_FIELD_BYTES {
         return Err(unacceptable("A user needs a name of at most 1,024 bytes, other than *."));
     }
+    Ok(())
+}
+
+/// They are enough to guess passwords offline, and to pose as a broker, so no ACL grants them.
+pub(crate) fn all_credentials<'a>(
+    image: &'a Image,
+    rights: &Rights,
+) -> Result<BTreeMap<&'a str, &'a [Credential]>, Failure> {
+    if !rights.is_unbound() {
+        return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, "Only a super user may read credentials."));
+    }
+    rights.audit(|| "reads the credentials of all users".to_owned());
+    Ok(image.access().users().map(|user| (user, image.access().credentials(user))).collect())
+}
+
+pub(crate) fn copied_credential(api: &Api, user: String, hash: Hash, credential: Option<Credential>) -> Result<Admin, Failure> {
+    check_user(api, &user)?;
+    enforced(api)?;
+    let is_possible = credential.as_ref().is_none_or(|it| {
+        it.hash == hash
+            && it.has_possible_keys()
+            && Credential::ITERATIONS.contains(&it.iterations.get())
+            && (1..=MAX_FIELD_BYTES).contains(&it.salt().len())
+    });
+    let step = Admin::SetCredential { user, hash, credential };
+    is_possible.then_some(step).ok_or(unacceptable("No password has such a credential."))
+}
+
+fn change(user: &str, mechanism: i8, new: Option<&ScramCredentialUpsertion>) -> Result<Admin, Failure> {
     let hash = Hash::ALL.into_iter().find(|hash| hash.number() == mechanism).ok_or_else(|| {
         Failure::new(ErrorCode::UnsupportedSaslMechanism, "Use SCRAM-SHA-256 or SCRAM-SHA-512.")
     })?;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_metadata::{Admin, Image, NewPartitions, Topic};
+use shoal_metadata::{Admin, Image, MirrorChange, NewPartitions, Topic};
 
 /// The unit is a look at one partition or ACL. A decision takes no further request once it has made this much.
 pub const EFFORT_A_DECISION: usize = 400_000;
@@ -28,6 +28,14 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
             }
             Admin::CreateTopic { partitions: NewPartitions::Assigned(lists), .. } => placing(lists.len()),
             Admin::AddPartitions { total, .. } => placing(*total as usize),
+            Admin::Mirror(change) => match **change {
+                MirrorChange::Create { partitions, .. } | MirrorChange::Follow { partitions, .. } => {
+                    placing(partitions as usize)
+                }
+                MirrorChange::Promote { topic, .. } => {
+                    PLACING * image.topic_with_uuid(topic).map_or(0, |topic| topic.partitions.len())
+                }
+            },
             Admin::Drain { .. } => image.partition_count(),
             Admin::DeleteAcls(_) => 2 * image.access().acls().count(),
             Admin::Rehearse(admin) => of_rehearsal(image, admin),

@@ -5,6 +5,7 @@ mod access;
 mod configs;
 mod effort;
 mod fencing_tokens;
+mod mirrors;
 mod partitions;
 pub(crate) mod queue;
 mod quotas;
@@ -111,11 +112,14 @@ impl<'a> Desk<'a> {
         }
         match admin {
             Admin::CreateTopic { name, partitions, config } => {
-                topics::create(draft, &mut self.layout, self.rng, name, partitions, config)
+                let topic = topics::NewTopic { name, partitions, config, mirror: None };
+                topics::create(draft, &mut self.layout, self.rng, topic)
             }
             Admin::AddPartitions { topic, total, assigned } => {
+                mirrors::refuse_growth(draft.image(), topic)?;
                 topics::grow(draft, &mut self.layout, topic, total, assigned)
             }
+            Admin::Mirror(change) => mirrors::change(draft, &mut self.layout, self.rng, *change),
             Admin::DeleteTopic(topic) => topics::delete(draft, topic),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 configs::topic(draft, topic, changes, replace)

@@ -6,7 +6,7 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, NameFilter, Operation, QuotaEntity,
+    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, MirrorChange, NameFilter, Operation, QuotaEntity,
     QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
@@ -69,6 +69,9 @@ impl Subjects {
                 Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))
             }
             Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
+            Admin::Mirror(change) if let MirrorChange::Create { name, .. } = &**change => {
+                Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()])
+            }
             Admin::DeleteTopic(_) => {
                 Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() }
             }

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
 use shoal_metadata::{
-    Image, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig, check_keys_exist_in,
+    Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig, check_keys_exist_in,
 };
 
 use super::{Answer, check_assignment, find_topic, refuse};
@@ -29,14 +29,15 @@ struct Assignment {
     by_hand: bool,
 }
 
-pub fn create(
-    draft: &mut Draft,
-    layout: &mut Option<Layout>,
-    rng: &mut SmallRng,
-    name: String,
-    partitions: NewPartitions,
-    config: BTreeMap<String, String>,
-) -> Answer {
+pub struct NewTopic {
+    pub name: String,
+    pub partitions: NewPartitions,
+    pub config: BTreeMap<String, String>,
+    pub mirror: Option<Mirror>,
+}
+
+pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, topic: NewTopic) -> Answer {
+    let NewTopic { name, partitions, config, mirror } = topic;
     let image = draft.image();
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
@@ -66,6 +67,10 @@ pub fn create(
     draft.push(Record::TopicCreated { id, uuid, name });
     if wants_default && assignment.lists[0].len() < default_copies {
         draft.push(Record::TopicBeganNarrow(id));
+    }
+    if let Some(mirror) = mirror {
+        draft.note_used(LeaderEpoch(mirror.first_epoch.0 - 1));
+        draft.push(Record::TopicMirrored(id, Box::new(mirror)));
     }
     let first_epoch = draft.image().first_epochs.of_new_partitions();
     if first_epoch > LeaderEpoch(0) {

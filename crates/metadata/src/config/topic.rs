@@ -11,8 +11,6 @@ use super::{ConfigKey, Parsed, at_least, between, boolean, in_range, limit, mill
 use crate::{Partition, ReassignmentRole, Refusal};
 
 const FOREVER: &str = "9223372036854775807";
-/// A batch must fit in a frame between brokers, with room to spare.
-const LARGEST_BATCH: u64 = 100 << 20;
 const LARGEST_JAVA_ARRAY: u32 = 2_147_483_639;
 const NO_TIERS: &str = "Shoal has no tiered storage";
 
@@ -56,6 +54,9 @@ impl Default for TopicConfig {
 }
 
 impl TopicConfig {
+    /// A batch must fit in a frame between brokers, with room to spare.
+    pub const LARGEST_BATCH: u64 = 100 << 20;
+
     pub fn parse(given: BTreeMap<String, String>) -> Result<Self, Refusal> {
         let mut config = Self::default();
         set_all(&mut config, Self::KEYS, &given)?;
@@ -188,7 +189,7 @@ impl TopicConfig {
             doc: "The largest record batch that is accepted, after compression. None over 100 MiB is.",
             set: |config, value| {
                 between(value, 0, i32::MAX as u64)
-                    .map(|bytes| config.max_batch_bytes = bytes.min(LARGEST_BATCH) as usize)
+                    .map(|bytes| config.max_batch_bytes = bytes.min(Self::LARGEST_BATCH) as usize)
             },
         },
         ConfigKey {

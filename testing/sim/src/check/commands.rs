@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, TopicId, mark};
-use shoal_metadata::{Admin, Image};
+use shoal_metadata::{Admin, Image, MirrorChange};
 use shoal_status::Status;
 
 use crate::Sim;
@@ -67,6 +67,11 @@ pub fn note_command(admin: &Admin) {
         Admin::RaiseVersion(_) => mark!("operator: raises the cluster version"),
         Admin::RetireAddress(_) => mark!("operator: retires a floating address"),
         Admin::CreateAcl(_) => mark!("operator: grants a right"),
+        Admin::Mirror(change) => match **change {
+            MirrorChange::Create { .. } => mark!("operator: mirrors a topic"),
+            MirrorChange::Follow { .. } => mark!("operator: has a mirrored topic follow its source"),
+            MirrorChange::Promote { .. } => mark!("operator: promotes a mirrored topic"),
+        },
         Admin::DeleteAcls(_) => mark!("operator: takes rights away"),
     }
 }

@@ -6,7 +6,7 @@ use std::task::Poll;
 use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_request::FetchPartition;
-use shoal_metadata::{Image, Operation};
+use shoal_metadata::{Image, Operation, Topic};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
 
 use super::budget::Budget;
@@ -304,7 +304,8 @@ impl Cursor {
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
-        if self.offset > end {
+        // In a mirrored topic it has come from the source, and its record is on the way.
+        if self.offset > end && !replicas.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
             pass_barrier(now, replicas, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
         }

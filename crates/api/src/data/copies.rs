@@ -1,0 +1,58 @@
+//! A mirror's write: batches of another cluster's log, which keep their offsets and all their bytes but the leader epoch.
+//!
+//! It names the offset at which the log must end, and is refused whole otherwise. So a repeat, a late request and a second
+//! mirror store nothing twice, and the mirror needs no state of its own. The batches are not opened: the source has judged
+//! their records, and whatever reads records here passes over those that it cannot decode.
+
+use shoal_base::{BatchError, NewBatch, Offset};
+use shoal_kafka_codec::ErrorCode;
+use shoal_metadata::{Image, Operation, Topic, TopicConfig};
+use shoal_records::RecordError;
+
+use crate::failure::Failure;
+use crate::security::Rights;
+
+/// This leaves the log room to go on for ever.
+const HIGHEST_OFFSET: Offset = 1 << 62;
+
+pub(super) struct Copied {
+    pub log_end: Offset,
+    pub batches: Vec<NewBatch>,
+}
+
+impl Copied {
+    /// `allowance` is the number of batches that the request may still hold.
+    pub fn read(tag: &[u8], mut records: &[u8], allowance: &mut usize) -> Result<Self, Failure> {
+        let invalid = |why| Failure::from(RecordError::Invalid(why));
+        let log_end = tag.try_into().map(Offset::from_be_bytes).map_err(|_| invalid("a copy names no offset"))?;
+        let (mut batches, mut end) = (Vec::new(), log_end);
+        while !records.is_empty() || batches.is_empty() {
+            *allowance = allowance.checked_sub(1).ok_or(invalid("a request may copy at most 4,096 batches"))?;
+            let batch = NewBatch::copy_from(records).map_err(RecordError::from)?;
+            let header = batch.header();
+            let span = header.end_offset() - header.base_offset();
+            if ![0, end, header.base_offset(), header.end_offset(), HIGHEST_OFFSET].is_sorted()
+                || !(0..=span).contains(&header.record_count().into())
+            {
+                return Err(RecordError::from(BatchError::Offsets).into());
+            }
+            if batch.len() as u64 > TopicConfig::LARGEST_BATCH {
+                return Err(ErrorCode::MessageTooLarge.into());
+            }
+            (end, records) = (header.end_offset(), &records[batch.len()..]);
+            batches.push(batch);
+        }
+        Ok(Self { log_end, batches })
+    }
+
+    pub fn records(&self) -> u32 {
+        self.batches.iter().fold(0, |sum, batch| sum.saturating_add(batch.header().record_count() as u32))
+    }
+}
+
+/// A copy speaks for any producer and ends any transaction, so the right to write is not enough.
+pub(super) fn admit_copy(image: &Image, rights: &Rights, topic: &Topic) -> Result<(), Failure> {
+    rights.on_cluster(image, Operation::Alter)?;
+    let refusal = || Failure::new(ErrorCode::PolicyViolation, "The topic is not mirrored, or has been promoted.");
+    topic.is_mirrored().then_some(()).ok_or_else(refusal)
+}

@@ -1,0 +1,132 @@
+//! All that a cluster has besides its records. A backup stores it as JSON, so fields may be added, but not renamed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shoal_auth::Credential;
+use uuid::Uuid;
+
+use crate::ends::{Key, Name};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    pub cluster: String,
+    pub brokers: usize,
+    /// Without the brokers' own.
+    pub topics: BTreeMap<String, Topic>,
+    /// `None` if it was not asked for.
+    pub access: Option<Access>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Topic {
+    pub id: Uuid,
+    pub partitions: i32,
+    pub copies: usize,
+    /// The highest of its leader epochs.
+    pub epoch: i32,
+    /// The effective value of each.
+    pub configs: BTreeMap<String, String>,
+    /// Those that are the topic's own, and not a default.
+    pub given: BTreeSet<String>,
+}
+
+impl Catalog {
+    /// What a copy of this topic remembers of where it came from.
+    pub fn source_of(&self, topic: &Topic) -> String {
+        format!("{}/{}", self.cluster, topic.id.simple())
+    }
+}
+
+impl Topic {
+    pub fn is_compacted(&self) -> bool {
+        self.configs.get("cleanup.policy").is_some_and(|policy| policy.contains("compact"))
+    }
+
+    pub fn keys(&self, name: &str, copy_id: Uuid) -> impl Iterator<Item = Key> + use<> {
+        Name { text: name.to_owned(), source_id: self.id, copy_id }.keys(self.partitions)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    /// Whether it knows who its clients are. Otherwise all else is empty.
+    pub is_enforced: bool,
+    pub acls: BTreeSet<Acl>,
+    /// A user has no credentials here if the cluster does not give them out, as Kafka never does.
+    pub users: BTreeMap<String, Vec<Credential>>,
+}
+
+/// In Kafka's numbers, since the source may have kinds that Shoal does not know.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Acl {
+    pub principal: String,
+    pub kind: i8,
+    pub name: String,
+    pub pattern: i8,
+    pub operation: i8,
+    pub permission: i8,
+    pub host: String,
+}
+
+impl Acl {
+    const DENY: i8 = 2;
+    const PREFIXED: i8 = 4;
+
+    pub fn denies(&self) -> bool {
+        self.permission == Self::DENY
+    }
+}
+
+impl fmt::Display for Acl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fn word(known: Option<impl fmt::Debug>, number: i8) -> String {
+            known.map_or(number.to_string(), |it| format!("{it:?}"))
+        }
+        let Self { principal, name, host, .. } = self;
+        let operation = word(shoal_metadata::Operation::numbered(self.operation), self.operation);
+        let kind = word(shoal_metadata::ResourceKind::numbered(self.kind), self.kind);
+        let (may, star) = (if self.denies() { "may not" } else { "may" }, self.pattern == Self::PREFIXED);
+        write!(f, "{principal:?} {may} {operation} {kind} {name:?}{} from {host:?}", if star { "*" } else { "" })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Quota {
+    /// Each kind, with a name or with none for the default.
+    pub entity: BTreeMap<String, Option<String>>,
+    pub values: BTreeMap<String, f64>,
+}
+
+/// Topics by name, or by a prefix followed by `*`.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    /// If empty, all.
+    pub included: Vec<String>,
+    pub excluded: Vec<String>,
+}
+
+impl Selection {
+    pub fn is_everything(&self) -> bool {
+        self.included.is_empty() && self.excluded.is_empty()
+    }
+
+    pub fn has(&self, topic: &str) -> bool {
+        let names_it = |pattern: &String| matches(pattern, topic);
+        (self.included.is_empty() || self.included.iter().any(names_it)) && !self.excluded.iter().any(names_it)
+    }
+
+    /// A name that is mistyped must not pass for a topic that was copied. A prefix may be of topics to come.
+    pub(crate) fn check_names<'a>(&self, place: &str, topics: impl Iterator<Item = &'a String> + Clone) -> anyhow::Result<()> {
+        let is_lacking = |name: &&String| !name.trim().ends_with('*') && !topics.clone().any(|it| matches(name, it));
+        match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
+            Some(name) => anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *"),
+            None => Ok(()),
+        }
+    }
+}
+
+fn matches(pattern: &str, topic: &str) -> bool {
+    pattern.trim().strip_suffix('*').map_or(pattern.trim() == topic, |prefix| topic.starts_with(prefix))
+}

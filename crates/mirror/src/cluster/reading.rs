@@ -1,0 +1,135 @@
+//! A cluster as a source. It is read as any consumer reads it, so only up to the high watermark.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
+use shoal_base::Offset;
+use shoal_client::{BrokerId, Edge, check};
+use tokio::time::{Instant, sleep};
+
+use super::{Answer, Asked, Cluster, by_topic};
+use crate::ends::{Batches, Bounds, Cursor, Fetched, Key, Limits, Located, Outcome, Source};
+
+const BACKOFF: Duration = Duration::from_millis(200);
+
+impl Source for Cluster {
+    async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
+        if let Err(words) = self.refresh(keys).await {
+            return vec![Err(words); keys.len()];
+        }
+        // The start is asked for first, so that it is never beyond the end.
+        let starts = self.offsets(keys, Edge::Start, false).await;
+        let ends = self.offsets(keys, Edge::End, false).await;
+        let located = starts.into_iter().zip(ends).map(|(start, end)| {
+            let (end, server, epoch) = end?;
+            Ok(Located { server: server.0, epoch, bounds: Bounds { start: start?.0, end } })
+        });
+        located.collect()
+    }
+
+    async fn read(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
+        let fetch = async |leader, asked: Vec<Asked<'_, Cursor>>| {
+            let topics = by_topic(&asked).map(|asked| {
+                let partitions = asked.iter().map(|it| {
+                    FetchPartition::default()
+                        .with_partition(it.index)
+                        .with_current_leader_epoch(it.item.epoch)
+                        .with_fetch_offset(it.item.offset)
+                        .with_partition_max_bytes(limits.bytes as i32)
+                });
+                let topic = FetchTopic::default().with_topic(asked[0].name.clone()).with_topic_id(asked[0].id);
+                topic.with_partitions(partitions.collect())
+            });
+            let request = FetchRequest::default()
+                .with_max_wait_ms(limits.wait.as_millis() as i32)
+                .with_min_bytes(1)
+                .with_max_bytes(limits.bytes as i32)
+                .with_isolation_level(limits.only_committed.into())
+                .with_topics(topics.collect());
+            let response = self.client.call_once(leader, &request).await?;
+            check(response.error_code, None)?;
+            let mut answers = Vec::new();
+            for topic in response.responses {
+                answers.extend(topic.partitions.into_iter().map(|it| {
+                    let (index, code) = (it.partition_index, it.error_code);
+                    Answer { id: topic.topic_id, ..Answer::named(&topic.topic, index, code, it) }
+                }));
+            }
+            Ok(answers)
+        };
+        let fetched = self.ask_leaders(cursors, |cursor| &cursor.key, fetch).await.into_iter().map(|data| {
+            let data = data?;
+            let aborted = data.aborted_transactions.iter().flatten();
+            Ok(Fetched {
+                aborted: aborted.map(|it| (it.producer_id.0, it.first_offset)).collect(),
+                bounds: Bounds { start: data.log_start_offset, end: data.high_watermark },
+                batches: Batches::verify(data.records.unwrap_or_default())?,
+            })
+        });
+        fetched.collect()
+    }
+}
+
+impl Cluster {
+    /// Each comes with the leader that gave it, and that leader's epoch.
+    async fn offsets(&self, keys: &[Key], edge: Edge, only_committed: bool) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
+        let list = async |leader, asked: Vec<Asked<'_, Key>>| {
+            let topics = by_topic(&asked).map(|asked| {
+                let partitions = asked.iter().map(|it| {
+                    let partition = ListOffsetsPartition::default().with_partition_index(it.index);
+                    partition.with_current_leader_epoch(it.epoch).with_timestamp(edge.timestamp())
+                });
+                ListOffsetsTopic::default().with_name(asked[0].name.clone()).with_partitions(partitions.collect())
+            });
+            let request = ListOffsetsRequest::default()
+                .with_replica_id(BrokerId(-1))
+                .with_isolation_level(only_committed.into())
+                .with_topics(topics.collect());
+            let response = self.client.call_once(leader, &request).await?;
+            let epochs: std::collections::HashMap<_, _> = asked.iter().map(|it| ((&it.name, it.index), it.epoch)).collect();
+            let all = response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+            let answers = all.filter_map(|(name, it)| {
+                let found = (it.offset, asked[0].leader, *epochs.get(&(name, it.partition_index))?);
+                Some(Answer::named(name, it.partition_index, it.error_code, found))
+            });
+            Ok(answers.collect())
+        };
+        self.ask_leaders(keys, |key| key, list).await
+    }
+
+    /// As [`Source::locate`], through a failover.
+    pub(crate) async fn locate_all(&self, keys: &[Key]) -> Result<Vec<Located>> {
+        self.insist(keys, async |keys| self.locate(keys).await).await
+    }
+
+    /// Before each of these, no record belongs to an open transaction.
+    pub(crate) async fn last_stable_offsets(&self, keys: &[Key]) -> Result<Vec<Offset>> {
+        let ask = async |keys: &[Key]| {
+            _ = self.refresh(keys).await;
+            self.offsets(keys, Edge::End, true).await
+        };
+        Ok(self.insist(keys, ask).await?.into_iter().map(|(offset, ..)| offset).collect())
+    }
+
+    /// Asks again about those that have failed, for as long as the client's patience lasts.
+    pub(crate) async fn insist<T>(
+        &self,
+        keys: &[Key],
+        mut ask: impl AsyncFnMut(&[Key]) -> Vec<Outcome<T>>,
+    ) -> Result<Vec<T>> {
+        let (mut outcomes, give_up) = (ask(keys).await, Instant::now() + self.client.config().patience);
+        loop {
+            let failed = Vec::from_iter((0..keys.len()).filter(|&at| outcomes[at].is_err()));
+            if failed.is_empty() || give_up <= Instant::now() {
+                let named = outcomes.into_iter().zip(keys);
+                return named.map(|(it, key)| it.map_err(|words| anyhow!("{key}: {words}"))).collect();
+            }
+            sleep(BACKOFF).await;
+            let again = ask(&Vec::from_iter(failed.iter().map(|&at| keys[at].clone()))).await;
+            failed.into_iter().zip(again).for_each(|(at, outcome)| outcomes[at] = outcome);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A cluster's topics, with their configs and what they are copies of.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
+use shoal_client::{Error, Scope, Target, check, topic_name};
+use shoal_metadata::MirrorChange;
+use shoal_status::{MirroredTopic, Question};
+
+use super::Cluster;
+use crate::catalog::{Catalog, Selection, Topic};
+
+const TOPIC: i8 = 2;
+const GIVEN_TO_THE_TOPIC: i8 = 1;
+const TOPICS_A_REQUEST: usize = 500;
+
+impl Cluster {
+    pub(crate) async fn catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
+        let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
+        self.learn(&metadata);
+        let mut topics = BTreeMap::new();
+        for topic in metadata.topics.iter().filter(|topic| !topic.is_internal) {
+            let Some(name) = topic.name.as_ref().filter(|name| selection.has(name)) else { continue };
+            self.needed(&format!("describe {}", name.0), check(topic.error_code, None))?;
+            let partitions = || topic.partitions.iter();
+            let described = Topic {
+                id: topic.topic_id,
+                partitions: partitions().len() as i32,
+                // One that is being moved has more for a while.
+                copies: partitions().map(|it| it.replica_nodes.len()).min().unwrap_or(1),
+                epoch: partitions().map(|it| it.leader_epoch).fold(0, i32::max),
+                configs: BTreeMap::new(),
+                given: Default::default(),
+            };
+            topics.insert(name.to_string(), described);
+        }
+        for names in Vec::from_iter(topics.keys().cloned()).chunks(TOPICS_A_REQUEST) {
+            self.needed("read the topics' configs", self.add_configs(names, &mut topics).await)?;
+        }
+        Ok(Catalog {
+            cluster: metadata.cluster_id.as_deref().unwrap_or_default().to_owned(),
+            brokers: metadata.brokers.len(),
+            topics,
+            access: if with_access { Some(self.access().await?) } else { None },
+        })
+    }
+
+    async fn add_configs(&self, names: &[String], topics: &mut BTreeMap<String, Topic>) -> shoal_client::Result<()> {
+        let resources = names.iter().map(|name| {
+            let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
+            resource.with_resource_name(name.clone().into()).with_configuration_keys(None)
+        });
+        let request = DescribeConfigsRequest::default().with_resources(resources.collect());
+        let is_gone = |code| code == ResponseError::UnknownTopicOrPartition.code();
+        let describing = self.client.call(Target::Any, &request, |response| {
+            let mut others = response.results.iter().filter(|it| !is_gone(it.error_code));
+            others.try_for_each(|it| check(it.error_code, it.error_message.as_deref()))?;
+            Ok(response.results)
+        });
+        for result in describing.await? {
+            if is_gone(result.error_code) {
+                topics.remove(result.resource_name.as_str());
+            }
+            let Some(topic) = topics.get_mut(result.resource_name.as_str()) else { continue };
+            for (config, value) in result.configs.iter().filter_map(|it| Some((it, it.value.as_ref()?))) {
+                topic.configs.insert(config.name.to_string(), value.to_string());
+                topic.given.extend((config.config_source == GIVEN_TO_THE_TOPIC).then(|| config.name.to_string()));
+            }
+        }
+        Ok(())
+    }
+
+    /// By name, and with every change that has been made so far.
+    pub(crate) async fn mirrors(&self) -> Result<BTreeMap<String, MirroredTopic>> {
+        let mirrors: Vec<MirroredTopic> = match self.client.ask(&Question::Mirrors).await {
+            Err(Error::Unsupported(_)) => bail!("--bootstrap must name a cluster of Shoal, as only that keeps offsets"),
+            outcome => self.needed("list the mirrored topics", outcome)?,
+        };
+        Ok(mirrors.into_iter().map(|it| (it.name.clone(), it)).collect())
+    }
+
+    pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {
+        self.client.ask(&Question::Mirror { change }).await
+    }
+
+    /// Those of a Shoal that somebody has given.
+    pub(crate) async fn settings(&self) -> Result<BTreeMap<String, String>> {
+        let settings = self.needed("read the settings", self.client.settings(Scope::Cluster).await)?;
+        Ok(settings.into_iter().filter(|it| !it.is_default).map(|it| (it.name, it.value)).collect())
+    }
+
+    /// Why no topic could have these configs, if none could.
+    pub(crate) async fn objection_to(&self, configs: &BTreeMap<String, String>) -> Result<Option<String>> {
+        let configs = configs.iter().map(|(name, value)| {
+            CreatableTopicConfig::default().with_name(name.clone().into()).with_value(Some(value.clone().into()))
+        });
+        let topic = CreatableTopic::default()
+            .with_name(topic_name("__shoal_mirror_rehearsal"))
+            .with_num_partitions(1)
+            .with_replication_factor(-1)
+            .with_configs(configs.collect());
+        let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_validate_only(true);
+        let rehearsal = self.client.call(Target::Any, &request, |response| {
+            response.topics.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
+        });
+        match rehearsal.await {
+            Err(error) if error.code() == Some(ResponseError::InvalidConfig) => Ok(Some(error.to_string())),
+            outcome => self.needed("try a topic's configs", outcome).map(|()| None),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What records are copied from and to, and the form in which they travel: batches, as the source has them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, BatchError, BatchHeader, Offset};
+use uuid::Uuid;
+
+/// For one partition, with the trouble in words. Every trouble is tried again, since a person may mend it meanwhile.
+pub type Outcome<T> = Result<T, String>;
+
+/// Each call gives one outcome for each thing that it is asked, in order.
+pub trait Source: Send + Sync + 'static {
+    fn locate(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<Located>>> + Send;
+
+    /// A partition may get nothing though it has more, but not all do. The first batch is the one that holds the offset, or
+    /// else the next.
+    fn read(&self, cursors: &[Cursor], limits: Limits) -> impl Future<Output = Vec<Outcome<Fetched>>> + Send;
+}
+
+/// Likewise.
+pub trait Sink: Send + Sync + 'static {
+    fn tails(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<Tail>>> + Send;
+
+    /// What has succeeded is durable. What has failed may be there in part, but only without a hole.
+    fn write(&self, pieces: &[Piece]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
+
+    fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub topic: Arc<Name>,
+    pub index: i32,
+}
+
+/// With the ids, a topic that is deleted and made again on either side is not mistaken for the one that was meant.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    pub text: String,
+    pub source_id: Uuid,
+    pub copy_id: Uuid,
+}
+
+impl Name {
+    pub fn keys(self, partitions: i32) -> impl Iterator<Item = Key> {
+        let topic = Arc::new(self);
+        (0..partitions).map(move |index| Key { topic: topic.clone(), index })
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.topic.text, self.index)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub start: Offset,
+    /// The high watermark.
+    pub end: Offset,
+}
+
+#[derive(Clone, Copy)]
+pub struct Located {
+    /// Partitions with the same one can be read in one call.
+    pub server: i32,
+    /// A source that has cut its log has another.
+    pub epoch: i32,
+    pub bounds: Bounds,
+}
+
+#[derive(Clone)]
+pub struct Cursor {
+    pub key: Key,
+    pub offset: Offset,
+    /// The read fails in any other, unless this is -1.
+    pub epoch: i32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Of all partitions together. One batch may be larger.
+    pub bytes: usize,
+    pub wait: Duration,
+    pub only_committed: bool,
+}
+
+#[derive(Default)]
+pub struct Fetched {
+    pub batches: Batches,
+    /// Either is -1 if the source does not say.
+    pub bounds: Bounds,
+    /// With `only_committed`, the producer and the first offset of each aborted transaction that has a batch here.
+    pub aborted: Vec<(i64, Offset)>,
+}
+
+/// What continues a sink that ends at `from`.
+pub struct Piece {
+    pub key: Key,
+    pub from: Offset,
+    /// At least one.
+    pub batches: Batches,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Tail {
+    pub bounds: Bounds,
+    pub last: Option<Digest>,
+}
+
+/// Enough of a batch to tell it from another at the same offsets.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Digest {
+    base: Offset,
+    pub end: Offset,
+    producer: Option<(i64, i32)>,
+    /// `None` if compaction may have rewritten it.
+    checksum: Option<u32>,
+}
+
+impl Digest {
+    pub fn of(batch: BatchHeader<'_>) -> Self {
+        /// Kafka's compaction sets this when it first passes a tombstone or a marker.
+        const DELETE_HORIZON: i16 = 1 << 6;
+        let is_whole = is_dense(batch) && batch.attributes() & DELETE_HORIZON == 0;
+        Self {
+            base: batch.base_offset(),
+            end: batch.end_offset(),
+            producer: batch.sequence().map(|it| (it.producer, it.first)),
+            checksum: is_whole.then(|| batch.checksum()),
+        }
+    }
+
+    pub fn may_be(self, other: Self) -> bool {
+        (self.base, self.end, self.producer) == (other.base, other.end, other.producer)
+            && self.checksum.zip(other.checksum).is_none_or(|(ours, theirs)| ours == theirs)
+    }
+}
+
+fn is_dense(batch: BatchHeader<'_>) -> bool {
+    Offset::from(batch.record_count()) == batch.end_offset() - batch.base_offset()
+}
+
+/// Whole batches with the right checksums, side by side and in order.
+#[derive(Clone, Default)]
+pub struct Batches(Bytes);
+
+impl Batches {
+    /// Kafka may end a response within a batch, which is left out.
+    pub fn verify(bytes: Bytes) -> Outcome<Self> {
+        let (mut rest, mut end) = (bytes.clone(), 0);
+        while !rest.is_empty() {
+            let error = match Batch::split_from(&mut rest) {
+                Ok(batch) if batch.header().base_offset() >= end => {
+                    end = batch.header().end_offset();
+                    continue;
+                }
+                Ok(_) => return Err("the source's batches overlap".into()),
+                Err(error) => error,
+            };
+            if error == BatchError::Length || rest.len() < bytes.len() {
+                break;
+            }
+            return Err(error.to_string());
+        }
+        Ok(Self(bytes.slice(..bytes.len() - rest.len())))
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let header = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest))?;
+            rest.advance(header.size());
+            Some(header)
+        })
+    }
+
+    pub fn end(&self) -> Option<Offset> {
+        self.headers().last().map(BatchHeader::end_offset)
+    }
+
+    /// Whether some offset from this one to the end has no record.
+    pub fn has_gaps(&self, mut from: Offset) -> bool {
+        self.headers().any(|it| std::mem::replace(&mut from, it.end_offset()) < it.base_offset() || !is_dense(it))
+    }
+
+    /// Takes batches off the front for as long as they are wanted.
+    pub fn take_while(&mut self, mut is_wanted: impl FnMut(BatchHeader<'_>) -> bool) -> Self {
+        let size = self.headers().take_while(|&it| is_wanted(it)).map(BatchHeader::size).sum();
+        Self(self.0.split_to(size))
+    }
+
+    pub fn pop_front(&mut self) -> Option<Batch> {
+        let size = self.headers().next()?.size();
+        Some(Batch::of_verified(self.0.split_to(size)))
+    }
+}
+
+impl From<Batch> for Batches {
+    fn from(batch: Batch) -> Self {
+        Self(batch.bytes().clone())
+    }
+}

@@ -1,0 +1,145 @@
+//! Some partitions of one server. Each round reads their next batches while it writes those of the round before.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use shoal_base::Offset;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::Instant;
+
+use super::{Board, Partition};
+use crate::ends::{Cursor, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
+
+/// What all lanes read in a round. They hold about three times as much.
+const BYTES_OF_ALL: usize = 128 << 20;
+const MOST_BYTES: usize = 16 << 20;
+const FIRST_BYTES: usize = 2 << 20;
+const LEAST_BYTES: usize = 64 << 10;
+/// Rounds grow while they take under half of this, and shrink if they take longer. So a narrow link times nothing out.
+const LONGEST_ROUND: Duration = Duration::from_secs(3);
+const LONG_POLL: Duration = Duration::from_millis(500);
+const PARTED: &str = "the source has other records than its copy at the same offsets, so it has lost some that the copy has";
+
+/// A partition's place in a lane. When it is dropped, the partition is attached again.
+pub(super) struct Track {
+    pub partition: Arc<Partition>,
+    epoch: i32,
+    /// Of the sink, once it has all that has been read.
+    end: Offset,
+    read_at: Offset,
+    /// The sink's last batch, until it has been compared with the source's.
+    unchecked: Option<Digest>,
+}
+
+impl Drop for Track {
+    fn drop(&mut self) {
+        self.partition.state().is_attached = false;
+    }
+}
+
+impl Track {
+    pub fn new(partition: Arc<Partition>) -> Self {
+        Self { partition, epoch: -1, end: 0, read_at: 0, unchecked: None }
+    }
+
+    pub fn begin(&mut self, Tail { bounds, last }: Tail, source: Located) {
+        (self.epoch, self.end) = (source.epoch, bounds.end);
+        self.unchecked = last.filter(|last| last.end == bounds.end && source.bounds.start < bounds.end);
+        self.read_at = source.bounds.start.max(bounds.end - Offset::from(self.unchecked.is_some()));
+        self.partition.state().is_joined = self.unchecked.is_none();
+    }
+
+    fn is_over(&self) -> bool {
+        let state = self.partition.state();
+        state.is_unwanted || self.unchecked.is_none() && state.goal.is_some_and(|goal| self.end >= goal)
+    }
+
+    /// Gives what is new to the sink, if anything is.
+    fn take(&mut self, Fetched { mut batches, bounds, .. }: Fetched) -> Outcome<Option<Piece>> {
+        let mut state = self.partition.state();
+        state.source.start = state.source.start.max(bounds.start);
+        state.source.end = state.source.end.max(bounds.end);
+        if !batches.is_empty() {
+            let held = batches.take_while(|it| it.base_offset() < self.end);
+            // If the source has no batch there, compaction has removed it.
+            if let Some(theirs) = held.headers().last().map(Digest::of)
+                && self.unchecked.map_or(theirs.end > self.end, |ours| !ours.may_be(theirs))
+            {
+                return Err(PARTED.into());
+            }
+            (self.unchecked, self.read_at, state.is_joined) = (None, self.read_at.max(self.end), true);
+        }
+        let Some(end) = batches.end() else {
+            if state.is_joined && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
+                state.copying.note(Ok(()));
+            }
+            return Ok(None);
+        };
+        // Compaction may have removed a key's value for one that lies beyond the goal.
+        if state.goal.is_some_and(|goal| goal < state.source.end) && batches.has_gaps(self.read_at) {
+            state.goal = Some(state.source.end);
+        }
+        self.read_at = end;
+        Ok(Some(Piece { key: self.partition.key.clone(), from: mem::replace(&mut self.end, end), batches }))
+    }
+}
+
+pub(super) async fn run(
+    board: Arc<Board>,
+    source: Arc<impl Source>,
+    sink: Arc<impl Sink>,
+    mut arrivals: UnboundedReceiver<Track>,
+) {
+    // The pieces belong to the last of the tracks, in order.
+    let (mut tracks, mut pieces, mut bytes) = (Vec::new(), Vec::new(), FIRST_BYTES);
+    loop {
+        let mut new = Vec::new();
+        if tracks.is_empty() || !arrivals.is_empty() {
+            arrivals.recv_many(&mut new, usize::MAX).await;
+            tracks.splice(..0, new);
+        }
+        let is_read = Vec::from_iter(tracks.iter().map(|track| !track.is_over()));
+        let cursors = tracks.iter().zip(&is_read).filter(|(_, is_read)| **is_read).map(|(track, _)| Cursor {
+            key: track.partition.key.clone(),
+            offset: track.read_at,
+            epoch: track.epoch,
+        });
+        bytes = bytes.min(BYTES_OF_ALL / board.lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
+        let (cursors, began) = (Vec::from_iter(cursors), Instant::now());
+        let writing = async {
+            let outcomes = sink.write(&pieces).await;
+            let failed = outcomes.iter().map(Result::is_err).collect::<Vec<_>>();
+            for ((track, piece), outcome) in tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes) {
+                board.bytes.fetch_add(outcome.as_ref().map_or(0, |()| piece.batches.bytes().len() as u64), Relaxed);
+                track.partition.state().note_written(piece, outcome);
+            }
+            failed
+        };
+        let limits = Limits { bytes, wait: LONG_POLL, only_committed: false };
+        let (read, failed) = tokio::join!(source.read(&cursors, limits), writing);
+        match began.elapsed() {
+            took if took > LONGEST_ROUND => bytes /= 2,
+            took if took < LONGEST_ROUND / 2 && !pieces.is_empty() => bytes *= 2,
+            _ => {}
+        }
+
+        // Those that got something go last, so that all get their turn at a response's room.
+        let failed = std::iter::repeat_n(false, tracks.len() - pieces.len()).chain(failed);
+        let (mut read, mut served) = (read.into_iter(), Vec::new());
+        pieces.clear();
+        for ((mut track, is_read), has_failed) in mem::take(&mut tracks).into_iter().zip(is_read).zip(failed) {
+            let Some(fetched) = is_read.then(|| read.next()).flatten().filter(|_| !has_failed) else { continue };
+            match fetched.and_then(|fetched| track.take(fetched)) {
+                Ok(None) => tracks.push(track),
+                Ok(Some(piece)) => {
+                    pieces.push(piece);
+                    served.push(track);
+                }
+                Err(words) => track.partition.state().copying.note(Err(words)),
+            }
+        }
+        tracks.extend(served);
+    }
+}

@@ -1,0 +1,215 @@
+//! The steps that give a cluster the topics, configs, ACLs and users of a [`Catalog`], and what will differ all the same.
+
+mod access;
+mod configs;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use kafka_protocol::ResponseError::TopicAlreadyExists;
+use serde::Serialize;
+use shoal_auth::{Credential, Hash};
+use shoal_base::LeaderEpoch;
+use shoal_client::Scope;
+use shoal_metadata::words::count;
+use shoal_metadata::{MirrorChange, Settings};
+use shoal_status::MirroredTopic;
+
+use self::configs::Configs;
+use crate::catalog::{Access, Acl, Catalog, Selection, Topic};
+use crate::cluster::Cluster;
+use crate::ends::Key;
+use crate::mirror::first_and_count;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub selection: Selection,
+    /// In place of the source's.
+    pub copies: Option<u16>,
+    pub with_access: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Preview {
+    pub topics: usize,
+    pub partitions: usize,
+    /// Of those topics.
+    pub new_topics: usize,
+    pub promoted_topics: usize,
+    pub new_acls: usize,
+    pub new_users: usize,
+    /// What will not be as it is at the source.
+    pub differences: Vec<String>,
+    /// Why some topics cannot be copied.
+    pub obstacles: Vec<String>,
+}
+
+impl Preview {
+    pub(crate) fn refuse_obstacles(&self) -> Result<()> {
+        ensure!(self.obstacles.is_empty(), "{}", self.obstacles.join("; "));
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub preview: Preview,
+    /// The source's topics that have a copy.
+    pub copies: BTreeMap<String, (Topic, MirroredTopic)>,
+    /// The target has been given some topic of this source before.
+    pub is_resumed: bool,
+    /// The source's records would be open to those whom it keeps out.
+    exposes: bool,
+    topic_steps: Vec<(String, TopicStep)>,
+    added_acls: Vec<Acl>,
+    removed_acls: Vec<Acl>,
+    credentials: Vec<(String, Hash, Option<Credential>)>,
+    /// Each with the topics or users that it is about.
+    differences: BTreeMap<String, Vec<String>>,
+}
+
+#[derive(Clone)]
+enum TopicStep {
+    Mirror(MirrorChange),
+    Configure(Vec<(String, Option<String>)>),
+}
+
+pub(crate) struct Planner {
+    target: Arc<Cluster>,
+    pub options: Options,
+    configs: Configs,
+    /// The source's, when a plan was last carried out.
+    last_access: Access,
+}
+
+impl Plan {
+    /// The partitions that still take the source's records.
+    pub fn mirrored(&self) -> Vec<Key> {
+        self.keys(|_, copy| !copy.mirror.is_promoted)
+    }
+
+    pub fn keys(&self, is_wanted: impl Fn(&Topic, &MirroredTopic) -> bool) -> Vec<Key> {
+        let wanted = self.copies.values().filter(|(topic, copy)| is_wanted(topic, copy));
+        wanted.flat_map(|(topic, copy)| topic.keys(&copy.name, copy.id)).collect()
+    }
+
+    /// A sentence for each step that has yet to be taken.
+    pub fn pending(&self) -> Vec<String> {
+        let topics = self.topic_steps.iter().map(|(name, step)| match step {
+            TopicStep::Mirror(MirrorChange::Create { .. }) => format!("topic {name} has no copy"),
+            TopicStep::Mirror(_) => format!("topic {name} has more partitions or later epochs than its copy"),
+            TopicStep::Configure(changes) => format!("the copy of {name} has another {}", changes[0].0),
+        });
+        let added = self.added_acls.iter().map(|acl| format!("an ACL has not been copied: {acl}"));
+        let users = self.credentials.iter().map(|(user, ..)| format!("user {user:?} has not been copied"));
+        topics.chain(added).chain(users).collect()
+    }
+
+    fn note(&mut self, subject: String, difference: impl Into<String>) {
+        self.differences.entry(difference.into()).or_default().push(subject);
+    }
+}
+
+impl Planner {
+    pub fn new(target: Arc<Cluster>, options: Options) -> Self {
+        Self { target, options, configs: Configs::default(), last_access: Access::default() }
+    }
+
+    /// Changes nothing.
+    pub async fn plan(&mut self, source: &Catalog) -> Result<Plan> {
+        let Options { selection, with_access, .. } = &self.options;
+        // In this order a topic that is listed, and is no mirror's, has not just been made by one.
+        let target = self.target.catalog(selection, *with_access && source.access.is_some()).await?;
+        let mut mirrors = self.target.mirrors().await?;
+        let mut settings = self.target.settings().await?;
+        settings.retain(|name, _| Settings::KEYS.iter().any(|key| key.name == name));
+        let settings = Settings::parse(settings)?;
+
+        let is_of_source = |it: &MirroredTopic| it.mirror.source.starts_with(&format!("{}/", source.cluster));
+        let mut plan = Plan { is_resumed: mirrors.values().any(is_of_source), ..Plan::default() };
+        for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
+            let (copy, present) = (mirrors.remove(name), target.topics.get(name));
+            let source_epoch = LeaderEpoch(topic.epoch);
+            let partitions = topic.partitions as u32;
+            let obstacle = match copy {
+                Some(copy) if copy.mirror.source == source.source_of(topic) => {
+                    if let Some(present) = present.filter(|_| !copy.mirror.is_promoted) {
+                        if present.partitions < topic.partitions || copy.mirror.first_epoch <= source_epoch {
+                            let change = MirrorChange::Follow { topic: copy.id, source_epoch, partitions };
+                            plan.topic_steps.push((name.clone(), TopicStep::Mirror(change)));
+                        }
+                        let wanted = self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
+                        let changes = configs::changes(topic, &wanted, present);
+                        plan.topic_steps.extend((!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))));
+                    }
+                    plan.preview.promoted_topics += usize::from(copy.mirror.is_promoted);
+                    plan.copies.insert(name.clone(), (topic.clone(), copy));
+                    None
+                }
+                Some(copy) if is_of_source(&copy) => Some("is the copy of an earlier topic of that name"),
+                Some(_) => Some("is the copy of another cluster's"),
+                None if present.is_some() => Some("exists here already, and is no copy"),
+                None => {
+                    let config = self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
+                    let copies = self.options.copies.or((topic.copies <= target.brokers).then_some(topic.copies as u16));
+                    if copies.is_none() {
+                        let brokers = count(target.brokers, "broker");
+                        plan.note(format!("topic {name}"), format!("fewer copies, since this cluster has {brokers}"));
+                    }
+                    let (name, source) = (name.clone(), source.source_of(topic));
+                    let change = MirrorChange::Create { name: name.clone(), source, source_epoch, partitions, copies, config };
+                    plan.topic_steps.push((name, TopicStep::Mirror(change)));
+                    plan.preview.new_topics += 1;
+                    None
+                }
+            };
+            let advised = |obstacle| format!("topic {name} {obstacle}: delete it here, or add --exclude {name}");
+            plan.preview.obstacles.extend(obstacle.map(advised));
+            plan.preview.topics += 1;
+            plan.preview.partitions += partitions as usize;
+        }
+        for orphan in mirrors.values().filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted) {
+            plan.note(format!("topic {}", orphan.name), "gone from the source, and kept here until it is deleted");
+        }
+        if let Some((theirs, ours)) = source.access.as_ref().zip(target.access.as_ref()) {
+            access::plan(&self.last_access, theirs, ours, &mut plan);
+        }
+        let differences = plan.differences.iter();
+        plan.preview.differences =
+            differences.map(|(what, subjects)| format!("{}: {what}", first_and_count(&subjects[0], subjects.len()))).collect();
+        Ok(plan)
+    }
+
+    /// Gives the plan as it is afterwards. Rights come before the records that they guard.
+    pub async fn carry_out(&mut self, source: &Catalog, plan: Plan) -> Result<Plan> {
+        if plan.exposes {
+            plan.preview.refuse_obstacles()?;
+        }
+        let target = &*self.target;
+        target.add_acls(&plan.added_acls).await?;
+        for acl in &plan.removed_acls {
+            target.remove_acl(acl.clone()).await?;
+        }
+        for (user, hash, credential) in &plan.credentials {
+            target.set_credential(user, *hash, credential.clone()).await?;
+        }
+        self.last_access = source.access.clone().unwrap_or_default();
+        let take = async |(name, step): (String, TopicStep)| {
+            let outcome = match step {
+                TopicStep::Mirror(change) => target.change_mirror(change).await,
+                TopicStep::Configure(changes) => target.client.change_settings(Scope::Topic(&name), &changes).await,
+            };
+            // An earlier attempt has made it, or somebody else has. The next plan tells which.
+            let outcome = outcome.or_else(|it| if it.code() == Some(TopicAlreadyExists) { Ok(()) } else { Err(it) });
+            target.needed(&format!("copy the topic {name}"), outcome)
+        };
+        if plan.topic_steps.is_empty() {
+            return Ok(plan);
+        }
+        let outcomes = crate::at_once(plan.topic_steps, take).await;
+        let mut plan = self.plan(source).await?;
+        plan.preview.obstacles.extend(outcomes.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
+        Ok(plan)
+    }
+}

@@ -1,0 +1,184 @@
+//! `shoal mirror`: copies another cluster into this one, with every record at its offset.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::SignedDuration;
+use shoal_client::Mechanism;
+use shoal_metadata::words::{count, number};
+use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force, status};
+
+use super::copying::{Meter, Scope, preview};
+use crate::connect::{self, Connect, Peer};
+use crate::print::{self, Format, Table};
+use crate::{Exit, units};
+
+pub const EXAMPLES: &str = "\
+What would differ:  shoal mirror check --from kafka:9092
+Copy, and follow:   shoal mirror --from kafka:9092
+Compare both sides: shoal mirror verify --from kafka:9092
+Take writes here:   shoal mirror promote --from kafka:9092";
+/// Of the differences that are printed. JSON has all.
+const MOST_SHOWN: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// Copy what the source has now, and end
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    from: Source,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Say what would be copied and what would differ, and change nothing
+    Check,
+    /// List the mirrored topics, and with --from how far behind they are
+    Status,
+    /// Read both sides, and show that their records, configs and commits are equal
+    Verify,
+    /// Copy the rest, and let the topics take writes here. The source's producers must have stopped
+    Promote {
+        /// How long to wait for the source to fall quiet
+        #[arg(long, value_name = "TIME", default_value = "30s", value_parser = units::duration)]
+        wait: SignedDuration,
+        // Gains a standby that takes writes while its source is gone; no gain was measured. It is off because it gives up
+        // what had not been copied. Give it only when the source will not be back in time. See journal/mirror.md.
+        /// The source is gone: give up what has not been copied
+        #[arg(long)]
+        force: bool,
+        /// Do not ask first
+        #[arg(long, requires = "force")]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Source")]
+struct Source {
+    /// Any brokers of the cluster to copy, which is Kafka 3.0 or later, or Shoal
+    #[arg(long, global = true, env = "SHOAL_FROM", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    from: Vec<String>,
+    // These gain what --tls and the flags after it do, and are off for the same reasons. Give those that the source needs.
+    /// Use TLS, trusting the system's authorities
+    #[arg(long, global = true, env = "SHOAL_FROM_TLS")]
+    from_tls: bool,
+    /// Use TLS, trusting the authorities in this PEM file
+    #[arg(long, global = true, env = "SHOAL_FROM_TLS_CA", value_name = "FILE")]
+    from_tls_ca: Option<PathBuf>,
+    /// Use TLS, and show this certificate
+    #[arg(long, global = true, env = "SHOAL_FROM_CLIENT_CERT", value_name = "FILE")]
+    from_client_cert: Option<PathBuf>,
+    /// Its key, if that is not in the same file
+    #[arg(long, global = true, env = "SHOAL_FROM_CLIENT_KEY", value_name = "FILE", requires = "from_client_cert")]
+    from_client_key: Option<PathBuf>,
+    /// Log in as this user, with the password in SHOAL_FROM_PASSWORD
+    #[arg(long, global = true, env = "SHOAL_FROM_USER", value_name = "NAME")]
+    from_user: Option<String>,
+    /// SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN
+    #[arg(long, global = true, env = "SHOAL_FROM_MECHANISM", value_name = "NAME")]
+    #[arg(default_value = "SCRAM-SHA-256", value_parser = connect::mechanism)]
+    from_mechanism: Mechanism,
+}
+
+impl Source {
+    /// A wrong address or password is reported at once.
+    async fn open(&self) -> Result<Arc<Cluster>> {
+        ensure!(!self.from.is_empty(), "name the cluster to copy with --from HOST:PORT");
+        let config = connect::config_for(Peer {
+            bootstrap: &self.from,
+            tls: self.from_tls,
+            tls_ca: self.from_tls_ca.as_deref(),
+            client_cert: self.from_client_cert.as_deref(),
+            client_key: self.from_client_key.as_deref(),
+            user: self.from_user.as_deref(),
+            mechanism: self.from_mechanism,
+            password_variable: "SHOAL_FROM_PASSWORD",
+            tls_flag: "--from-tls",
+        })?;
+        let reached = connect::reach(&config).await.map_err(|(address, error)| anyhow::anyhow!("{address}: {error}"));
+        reached.context("cannot reach the source; check --from, and whether it needs --from-tls or --from-user")?;
+        Ok(Cluster::source(config))
+    }
+}
+
+pub fn run(Args { action, once, scope, format, from, connect }: Args) -> Result<()> {
+    connect.run_in_parallel(async |client| {
+        let (target, options) = (Cluster::target(client.config().clone()), scope.options());
+        let mirror = async || anyhow::Ok(Mirror::new(from.open().await?, target.clone(), options.clone()));
+        match action {
+            None => {
+                let (mut mirror, mut meter) = (mirror().await?, Meter::new(format));
+                let report = |news: News| meter.tell(&news);
+                if once { mirror.copy_once(report).await? } else { mirror.follow(report).await? };
+                meter.end(if once { "The copy has caught up." } else { "Every topic has been promoted." })
+            }
+            Some(Action::Check) => {
+                let checked = mirror().await?.check().await?;
+                format.show(&checked, preview)?;
+                if checked.obstacles.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
+            }
+            Some(Action::Status) => {
+                let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
+                format.show(&status(source.as_deref(), &target, &options.selection).await?, |topics| table(topics))
+            }
+            Some(Action::Verify) => {
+                let verdict = mirror().await?.verify().await?;
+                format.show(&verdict, in_words)?;
+                if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
+            }
+            Some(Action::Promote { wait, force, yes }) => {
+                let promoted = if force {
+                    if !yes {
+                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
+                        print::confirm("promote")?;
+                    }
+                    promote_by_force(&target, &options.selection).await?
+                } else {
+                    let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
+                    mirror.promote(Duration::try_from(wait)?).await?
+                };
+                format.show(&promoted, |topics| format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic")))
+            }
+        }
+    })
+}
+
+fn table(topics: &[TopicStatus]) -> String {
+    let mut table = Table::new(&["topic", "state", ">partitions", ">lag"]);
+    for TopicStatus { name, is_promoted, partitions, lag, .. } in topics {
+        let lag = lag.map_or("-".to_owned(), |lag| number(lag as usize));
+        table.row(&[name, &if *is_promoted { "promoted" } else { "mirrored" }, partitions, &lag]);
+    }
+    table.or("No topic is mirrored here. Begin with `shoal mirror check --from HOST:PORT`.")
+}
+
+fn in_words(Verdict { topics, partitions, records, commits, unsettled, expected, differences }: &Verdict) -> String {
+    let mut lines = vec![format!(
+        "Compared {} and {} in {} of {}.",
+        count(*records as usize, "record"),
+        count(*commits, "commit"),
+        count(*partitions, "partition"),
+        count(*topics, "topic")
+    )];
+    let waiting = format!("Not compared: {} behind open transactions.", count(*unsettled as usize, "offset"));
+    lines.extend((*unsettled > 0).then_some(waiting));
+    lines.extend(expected.iter().map(|difference| format!("Differs as foreseen: {difference}")));
+    lines.extend(differences.iter().take(MOST_SHOWN).map(|difference| format!("DIFFERS: {difference}")));
+    lines.push(match differences.len() {
+        0 => "Both sides are equal.".to_owned(),
+        found => format!("Found {}.", count(found, "difference")),
+    });
+    lines.join("\n")
+}
