@@ -6,6 +6,7 @@
 //! - `catalog`, `plan`: all that a cluster has besides records, and the steps that give it to another.
 //! - `mirror`, `verify`, `promote`: what the commands do with these.
 
+mod backup;
 mod catalog;
 mod cluster;
 mod commits;
@@ -16,10 +17,11 @@ mod plan;
 mod promote;
 mod verify;
 
+pub use backup::{Reach, Store, Summary};
 pub use catalog::Selection;
 pub use cluster::Cluster;
 pub use flow::Progress;
-pub use mirror::{Mirror, News, TopicStatus};
+pub use mirror::{Mirror, News, TopicStatus, status};
 pub use plan::{Options, Preview};
 pub use promote::promote_by_force;
 pub use verify::Verdict;

@@ -87,17 +87,12 @@ impl Mirror {
     pub async fn copy_once(&mut self, mut report: impl FnMut(News)) -> Result<()> {
         let (catalog, plan) = self.first_look().await?;
         report(News::Preview(plan.preview.clone()));
-        let keys = self.prepare(&catalog, plan).await?.mirrored();
+        let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
         let groups = self.source.groups().await?;
         self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         let lacking = commits::lacking(&groups, &self.target.groups().await?, &without_ends(&keys));
         self.target.commit(&lacking, true).await?.iter().for_each(|group| report(News::Warning(has_members_here(group))));
         Ok(())
-    }
-
-    /// Gives the target all that it needs to take every topic's records, or else fails.
-    pub(crate) async fn prepare(&mut self, catalog: &Catalog, plan: Plan) -> Result<Plan> {
-        self.planner.carry_out_whole(catalog, plan).await
     }
 
     /// Gives the ends that the source had when it began.

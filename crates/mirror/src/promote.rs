@@ -24,7 +24,7 @@ impl Mirror {
     pub async fn promote(&mut self, patience: Duration) -> Result<Vec<String>> {
         let (catalog, plan) = self.first_look().await?;
         ensure!(!plan.copies.is_empty(), "no topic of that source is mirrored here; run `shoal mirror` first");
-        let plan = self.prepare(&catalog, plan).await?;
+        let plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let (source, target, keys) = (&*self.source, &*self.target, plan.mirrored());
         self.catch_up(&keys, drop).await?;
         // A mirror that was away for longer than a tombstone lives has missed it, and only a comparison shows that.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, mark};
+use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TransactionMessage, mark};
 use shoal_storage::{Fingerprint, History, Reign};
 
 use crate::Replicas;
@@ -25,6 +25,8 @@ const MOST_ASKED: usize = 256;
 pub enum Inquiry {
     Ask(Vec<(PartitionId, Question)>),
     Answer(Vec<(PartitionId, Answer)>),
+    /// Since version 10. See [`crate::transaction_messages`].
+    OfTransactions(Vec<TransactionMessage>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +48,6 @@ pub struct Answer {
 
 pub(crate) struct Stray {
     since: Moment,
-    /// How much of its [pair](crate::pair) may be acknowledged, if that leader has led until the removal and has stayed. Otherwise zero.
-    pub paired: Offset,
     /// Known once its last committed batch has been read.
     question: Option<Question>,
 }
@@ -58,11 +58,12 @@ pub(crate) struct Inquiries {
     loading: BTreeMap<PartitionId, (Sender, Question)>,
     questions: BTreeMap<Sender, Vec<(PartitionId, Question)>>,
     answers: BTreeMap<Sender, Vec<(PartitionId, Answer)>>,
+    pub of_transactions: BTreeMap<Sender, Vec<TransactionMessage>>,
 }
 
 impl Stray {
     pub fn since(since: Moment) -> Self {
-        Self { since, paired: 0, question: None }
+        Self { since, question: None }
     }
 }
 
@@ -70,6 +71,9 @@ impl Inquiries {
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         while let Some((to, questions)) = self.questions.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Ask(questions)));
+        }
+        while let Some((to, messages)) = self.of_transactions.pop_first() {
+            outputs.push(Output::Inquiry(to, Inquiry::OfTransactions(messages)));
         }
         while let Some((to, answers)) = self.answers.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Answer(answers)));
@@ -96,6 +100,9 @@ impl Replicas {
         self.set_time(now);
         match inquiry {
             Inquiry::Ask(questions) => questions.into_iter().for_each(|(id, it)| self.answer(from, id, it)),
+            Inquiry::OfTransactions(messages) => {
+                self.transaction_messages.extend(messages.into_iter().map(|it| (from.id, it)))
+            }
             Inquiry::Answer(answers) => answers.into_iter().for_each(|(id, it)| self.remove_on(id, it)),
         }
     }
@@ -112,8 +119,7 @@ impl Replicas {
     fn question_about(&mut self, id: PartitionId) -> Option<Question> {
         let (cx, stray) = (&mut self.cx, self.removed_at.get_mut(&id)?);
         if stray.question.is_none() {
-            let (last, committed) =
-                (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed().max(stray.paired));
+            let (last, committed) = (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed());
             let last_committed =
                 Fingerprints::read(cx, id, committed - 1)?.first_in(committed - 1..committed);
             stray.question = Some(Question { last, last_committed });
@@ -148,7 +154,7 @@ impl Replicas {
         let parting = log.parting_from(&answer.history);
         mark!("replication: a removed log has records that the leader lacks", if parting.earliest < log.end());
         if parting.earliest.min(log.committed()) <= answer.confirmed
-            && may_remove(&mut self.cx, id, parting, answer.has_other_batch, self.removed_at[&id].paired)
+            && may_remove(&mut self.cx, id, parting, answer.has_other_batch)
         {
             self.cx.store.remove(id);
             self.removed_at.remove(&id);

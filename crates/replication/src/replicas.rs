@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, earliest, mark};
+use shoal_base::{
+    BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, TransactionMessage, earliest, mark,
+};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -37,6 +39,8 @@ pub struct Replicas {
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Stray>,
     pub(crate) inquiries: Inquiries,
+    /// Those that have come, with their senders.
+    pub(crate) transaction_messages: VecDeque<(BrokerId, TransactionMessage)>,
     /// The partitions of which the metadata says that we may hold such a log.
     pub(crate) expected_strays: BTreeSet<PartitionId>,
     pub(crate) read_index_asked: Asked,
@@ -99,6 +103,7 @@ impl Replicas {
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             inquiries: Inquiries::default(),
+            transaction_messages: VecDeque::new(),
             expected_strays: BTreeSet::new(),
             read_index_asked: Asked::default(),
             deletion_reporter: DeletionReporter::default(),
@@ -202,14 +207,15 @@ impl Replicas {
         self.send_questions(outputs);
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        self.cx.links.flush(now.at, &self.cx.store, outputs);
+        self.cx.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        let unread_notices =
+            (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,
@@ -230,8 +236,8 @@ impl Replicas {
         let synced = cx.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match then {
-                AfterSync::LeaderHolds(id, epoch) => match self.roles.get_mut(&id) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.advance(cx),
+                AfterSync::LeaderHolds(id, epoch, end) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
                     _ => {}
                 },
                 AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
@@ -240,9 +246,6 @@ impl Replicas {
                 },
                 AfterSync::FollowerSaved(leader, session, saved) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
-                }
-                AfterSync::FollowerWaived(leader, session) => {
-                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Waived));
                 }
                 AfterSync::LeaderDeleted(id, epoch, start) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_start(cx, start),

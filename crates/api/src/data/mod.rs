@@ -1,7 +1,12 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
+<<<<<<< HEAD
 mod copies;
+||||||| f78929e7
+=======
+mod describe_producers;
+>>>>>>> int
 mod fetch;
 mod gaps;
 mod given_up;
@@ -14,6 +19,7 @@ mod produce;
 mod recompression;
 mod throttling;
 mod timestamps;
+mod transactions;
 
 pub(crate) use fetch::Fetches;
 pub use gaps::GAP_MESSAGE;
@@ -27,6 +33,7 @@ pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;
 pub(crate) use throttling::ProduceQuota;
+pub(crate) use transactions::{Markers, Participant};
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

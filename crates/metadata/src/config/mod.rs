@@ -58,6 +58,13 @@ pub struct ConfigKey<T> {
     set: fn(&mut T, &str) -> Parsed<()>,
 }
 
+impl<T> ConfigKey<T> {
+    /// Otherwise it is only a hint to Kafka's storage.
+    pub fn has_effect(&self) -> bool {
+        !self.doc.starts_with("No effect")
+    }
+}
+
 /// The error says what was expected instead.
 type Parsed<T> = Result<T, String>;
 

@@ -105,11 +105,19 @@ impl Cluster {
         self.insist(keys, async |keys| self.locate(keys).await).await
     }
 
+    pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
+        self.insist_on_ends(keys, false).await
+    }
+
     /// Before each of these, no record belongs to an open transaction.
     pub(crate) async fn last_stable_offsets(&self, keys: &[Key]) -> Result<Vec<Offset>> {
+        self.insist_on_ends(keys, true).await
+    }
+
+    async fn insist_on_ends(&self, keys: &[Key], only_committed: bool) -> Result<Vec<Offset>> {
         let ask = async |keys: &[Key]| {
             _ = self.refresh(keys).await;
-            self.offsets(keys, Edge::End, true).await
+            self.offsets(keys, Edge::End, only_committed).await
         };
         Ok(self.insist(keys, ask).await?.into_iter().map(|(offset, ..)| offset).collect())
     }

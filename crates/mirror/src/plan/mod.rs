@@ -181,6 +181,13 @@ impl Planner {
         Ok(plan)
     }
 
+    /// As [`Self::carry_out`], but it fails unless every topic gets its copy.
+    pub async fn carry_out_whole(&mut self, source: &Catalog, plan: Plan) -> Result<Plan> {
+        plan.preview.refuse_obstacles()?;
+        let plan = self.carry_out(source, plan).await?;
+        plan.preview.refuse_obstacles().map(|()| plan)
+    }
+
     /// Gives the plan as it is afterwards. Rights come before the records that they guard.
     pub async fn carry_out(&mut self, source: &Catalog, plan: Plan) -> Result<Plan> {
         if plan.exposes {

@@ -5,37 +5,23 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
+use serde::Serialize;
 use shoal_metadata::words::{count, number};
 use shoal_mirror::{News, Options, Preview, Progress, Selection};
 
-use crate::print::{self, Format};
+use crate::print::Format;
 
 /// Where the output is no terminal.
 const BETWEEN_LINES: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
-pub struct Topics {
+pub struct Scope {
     /// Only these: names, or prefixes followed by *
     #[arg(long, global = true, alias = "topic", value_name = "NAME,...", value_delimiter = ',')]
     topics: Vec<String>,
     /// All but these
     #[arg(long, global = true, value_name = "NAME,...", value_delimiter = ',')]
     exclude: Vec<String>,
-}
-
-impl Topics {
-    pub fn selection(self) -> Selection {
-        Selection { included: self.topics, excluded: self.exclude }
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Scope {
-    #[command(flatten)]
-    topics: Topics,
-    /// The copies of each new topic [default: as many as it had]
-    #[arg(long, global = true, alias = "replication-factor", value_parser = clap::value_parser!(u16).range(1..))]
-    copies: Option<u16>,
     // Gains a copy where the ACLs cannot be read, or cannot be enforced; no gain was measured. It is off because the records
     // would be open to others than they were. Give it if this cluster has its own rules. See journal/mirror.md.
     /// Leave out ACLs and users
@@ -44,9 +30,17 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub fn options(self) -> Options {
-        Options { selection: self.topics.selection(), copies: self.copies, with_access: !self.without_access }
+    pub fn options(self, copies: Option<u16>) -> Options {
+        let selection = Selection { included: self.topics, excluded: self.exclude };
+        Options { selection, copies, with_access: !self.without_access }
     }
+}
+
+#[derive(clap::Args)]
+pub struct Copies {
+    /// The copies of each new topic [default: as many as it had]
+    #[arg(long, global = true, alias = "replication-factor", value_parser = clap::value_parser!(u16).range(1..))]
+    pub copies: Option<u16>,
 }
 
 pub fn preview(preview: &Preview) -> String {
@@ -73,7 +67,7 @@ pub struct Meter {
     began: Instant,
     /// When the rate was last taken, the bytes by then, and the rate.
     sample: (Instant, u64, f64),
-    latest: Progress,
+    pub latest: Progress,
     last_line: Option<(Instant, String)>,
 }
 
@@ -120,12 +114,10 @@ impl Meter {
         format!("{} copied, {}/s, {state}", size(bytes), size(self.sample.2 as u64))
     }
 
-    pub fn end(self, outcome: &str) -> Result<()> {
+    pub fn end<T: Serialize>(self, outcome: &T, for_people: impl FnOnce(&T) -> String) -> Result<()> {
         self.bar.finish_and_clear();
-        match self.format.json {
-            true => print::line(serde_json::to_string(&News::Progress(self.latest))?),
-            false => print::line(format!("{} copied in {:.1?}. {outcome}", size(self.latest.bytes), self.began.elapsed())),
-        }
+        let copied = format!("Copied {} in {:.1?}.", size(self.latest.bytes), self.began.elapsed());
+        self.format.show(outcome, |outcome| format!("{copied} {}", for_people(outcome)))
     }
 }
 

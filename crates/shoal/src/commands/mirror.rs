@@ -10,7 +10,7 @@ use shoal_client::Mechanism;
 use shoal_metadata::words::{count, number};
 use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force, status};
 
-use super::copying::{Meter, Scope, preview};
+use super::copying::{Copies, Meter, Scope, preview};
 use crate::connect::{self, Connect, Peer};
 use crate::print::{self, Format, Table};
 use crate::{Exit, units};
@@ -32,6 +32,8 @@ pub struct Args {
     once: bool,
     #[command(flatten)]
     scope: Scope,
+    #[command(flatten)]
+    copies: Copies,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -113,16 +115,18 @@ impl Source {
     }
 }
 
-pub fn run(Args { action, once, scope, format, from, connect }: Args) -> Result<()> {
+pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) -> Result<()> {
     connect.run_in_parallel(async |client| {
-        let (target, options) = (Cluster::target(client.config().clone()), scope.options());
+        let (target, options) = (Cluster::target(client.config().clone()), scope.options(copies.copies));
         let mirror = async || anyhow::Ok(Mirror::new(from.open().await?, target.clone(), options.clone()));
         match action {
             None => {
                 let (mut mirror, mut meter) = (mirror().await?, Meter::new(format));
                 let report = |news: News| meter.tell(&news);
                 if once { mirror.copy_once(report).await? } else { mirror.follow(report).await? };
-                meter.end(if once { "The copy has caught up." } else { "Every topic has been promoted." })
+                let outcome = if once { "The copy has caught up." } else { "Every topic has been promoted." };
+                let last = News::Progress(meter.latest.clone());
+                meter.end(&last, |_| outcome.to_owned())
             }
             Some(Action::Check) => {
                 let checked = mirror().await?.check().await?;

@@ -13,6 +13,7 @@ mod producers;
 mod retention;
 mod tail;
 mod tiers;
+mod transactions;
 mod transferred;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,9 @@ pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
 pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
+pub use self::transactions::{
+    Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions,
+};
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -94,7 +98,7 @@ struct State {
     provenance: Provenance,
     /// Likewise.
     #[serde(skip)]
-    waived_until: Offset,
+    transactions: SharedTransactions,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -136,16 +140,6 @@ impl Log {
 
     pub fn committed(&self) -> Offset {
         self.state.committed
-    }
-
-    /// Records before this offset may be acknowledged without this log's knowing that they are committed.
-    pub fn waived_until(&self) -> Offset {
-        self.state.waived_until
-    }
-
-    /// While the log was in sync, no write beyond this was acknowledged.
-    pub fn acknowledged_within(&self) -> Offset {
-        self.waived_until().clamp(self.committed(), self.end())
     }
 
     pub fn stamp(&self) -> Option<LeaderEpoch> {
@@ -192,7 +186,7 @@ impl Log {
 
     /// What a log that starts here must be told, to recognise the same retries as this one.
     pub fn producers_before(&self, start: Offset) -> PastProducers {
-        self.state.producers.before(start)
+        self.state.producers.before(start).with(self.state.transactions.before(start))
     }
 
     /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
@@ -232,6 +226,11 @@ impl Log {
         self.state.producers.end_of(producer)
     }
 
+    /// Of each producer that it knows, with the batch's greatest timestamp.
+    pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
+        self.state.producers.last_batches()
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }
@@ -258,6 +257,7 @@ impl Log {
     pub(crate) fn commit(&mut self, high_watermark: Offset) -> bool {
         let before = self.state.committed;
         self.state.committed = high_watermark.clamp(before, self.state.end);
+        self.state.transactions.commit(self.state.committed);
         self.state.committed > before
     }
 
@@ -269,10 +269,12 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
-            Change::Adopt(transferred) => self.is_continued_by(transferred),
+            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => {
+                self.is_continued_by(transferred)
+            }
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
-            Change::Restart { start, .. } => *start >= 0,
+            Change::Restart { start, .. } | Change::RestartWith { start, .. } => *start >= 0,
             Change::Stamp(_)
             | Change::Remove
             | Change::Label(_)
@@ -282,7 +284,6 @@ impl Log {
             | Change::Promise(_)
             | Change::Expect(_)
             | Change::Provenance(_)
-            | Change::Waive(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -322,6 +323,7 @@ impl Log {
             }
             Change::Purged(purged) => {
                 self.state.cleaning.purged = *purged;
+                self.state.transactions.close_before(*purged);
                 Vec::new()
             }
             Change::Promise(before) => {
@@ -336,18 +338,24 @@ impl Log {
                 self.state.provenance = **provenance;
                 Vec::new()
             }
-            Change::Adopt(transferred) => {
+            Change::AdoptWith(transferred, transactions) => {
                 self.add_segments(transferred);
+                self.set_transactions(transactions.clone());
                 Vec::new()
             }
-            Change::Waive(until) => {
-                self.state.waived_until = *until;
+            Change::Adopt(transferred) => {
+                self.add_segments(transferred);
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
             Change::Restart { start, epoch, past } => self.restart(*start, *epoch, past),
+            Change::RestartWith { start, past, transactions } => {
+                let useless = self.restart(*start, None, past);
+                self.set_transactions(transactions.clone());
+                useless
+            }
             Change::Remove => self.restart(0, None, &PastProducers::default()),
         }
     }
@@ -360,6 +368,7 @@ impl Log {
             header.base_offset()..header.end_offset(),
         );
         note_batch(&mut state.producers, &mut state.cleaning.gaps_before, header, state.end, state.committed);
+        state.transactions.note(batch, state.cleaning.purged);
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
@@ -374,6 +383,7 @@ impl Log {
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
         state.producers.truncate(to);
+        state.transactions.truncate(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
         let useless = state.segments.split_off(kept);
@@ -387,6 +397,8 @@ impl Log {
         let state = &mut self.state;
         (state.start, state.committed) = (start, state.committed.max(start));
         state.epochs.raise_start(start);
+        state.transactions.commit(start);
+        state.transactions.forget_aborted(start);
         state.arrivals.forget_until(start);
         self.tail.raise_start(start);
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()

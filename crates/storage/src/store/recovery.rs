@@ -91,7 +91,7 @@ impl Store {
             further_damage,
             provenances,
             unerased_since_ms,
-            waivers,
+            transactions,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -132,9 +132,12 @@ impl Store {
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
-        let provenances = provenances.into_iter().map(|(id, it)| (id, Change::Provenance(it.into())));
-        for (id, change) in provenances.chain(waivers.into_iter().map(|(id, it)| (id, Change::Waive(it)))) {
+        for (id, provenance) in provenances {
+            let change = Change::Provenance(provenance.into());
             store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
+        }
+        for (id, transactions) in transactions {
+            store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
         }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
@@ -156,7 +159,7 @@ impl Store {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
-                if let Change::Adopt(transferred) = change {
+                if let Change::Adopt(transferred) | Change::AdoptWith(transferred, _) = change {
                     adopted.extend_from_slice(&transferred.segments);
                     let numbers = transferred.segments.iter().map(|segment| segment.file.number);
                     store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);

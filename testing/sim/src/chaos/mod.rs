@@ -26,6 +26,7 @@ mod second_lives;
 mod settings;
 mod take_over;
 
+use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
 use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
@@ -76,6 +77,8 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
+        // These begin as the last release, and may be upgraded amid the faults.
+        versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }
 }
 
@@ -125,9 +128,6 @@ async fn storm(sim: Sim) {
         if !nemesis.makes_disks_forget() && sim.roll(|dice| dice.chance(0.4)) {
             sim.go_unattended().await;
         }
-        if sim.roll(|dice| dice.chance(0.55)) {
-            sim.take_one_round().await;
-        }
     }
     let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
@@ -144,10 +144,6 @@ async fn storm(sim: Sim) {
         .await;
     load.disperse().await;
     sim.audit().await;
-    // What follows seldom strikes just after a write, which only matters with one round.
-    if sim.roll(|dice| dice.chance(0.4)) {
-        sim.take_one_round().await;
-    }
     if sim.roll(|dice| dice.chance(0.25)) {
         return disaster::strike(&sim).await;
     }
