@@ -119,26 +119,27 @@ pub struct Digest {
     base: Offset,
     pub end: Offset,
     producer: Option<(i64, i32)>,
-    /// `None` if compaction may have rewritten it.
+    /// Compaction may change these, and the checksum with them.
+    attributes: i16,
+    /// `None` if compaction has thinned it.
     checksum: Option<u32>,
 }
 
 impl Digest {
     pub fn of(batch: BatchHeader<'_>) -> Self {
-        /// Kafka's compaction sets this when it first passes a tombstone or a marker.
-        const DELETE_HORIZON: i16 = 1 << 6;
-        let is_whole = is_dense(batch) && batch.attributes() & DELETE_HORIZON == 0;
         Self {
             base: batch.base_offset(),
             end: batch.end_offset(),
             producer: batch.sequence().map(|it| (it.producer, it.first)),
-            checksum: is_whole.then(|| batch.checksum()),
+            attributes: batch.attributes(),
+            checksum: is_dense(batch).then(|| batch.checksum()),
         }
     }
 
     pub fn may_be(self, other: Self) -> bool {
+        let checksums = self.checksum.zip(other.checksum).filter(|_| self.attributes == other.attributes);
         (self.base, self.end, self.producer) == (other.base, other.end, other.producer)
-            && self.checksum.zip(other.checksum).is_none_or(|(ours, theirs)| ours == theirs)
+            && checksums.is_none_or(|(ours, theirs)| ours == theirs)
     }
 }
 

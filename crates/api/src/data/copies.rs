@@ -4,13 +4,14 @@
 //! mirror store nothing twice, and the mirror needs no state of its own. The batches are not opened: the source has judged
 //! their records, and whatever reads records here passes over those that it cannot decode.
 
-use shoal_base::{BatchError, NewBatch, Offset};
+use shoal_base::{BatchError, NewBatch, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{Image, Operation, Topic, TopicConfig};
+use shoal_metadata::{Image, Operation, TopicConfig};
 use shoal_records::RecordError;
 
 use crate::failure::Failure;
 use crate::security::Rights;
+use crate::topics::{self, TopicKey};
 
 /// This leaves the log room to go on for ever.
 const HIGHEST_OFFSET: Offset = 1 << 62;
@@ -51,8 +52,12 @@ impl Copied {
 }
 
 /// A copy speaks for any producer and ends any transaction, so the right to write is not enough.
-pub(super) fn admit_copy(image: &Image, rights: &Rights, topic: &Topic) -> Result<(), Failure> {
+pub(super) fn admit_copy(image: &Image, rights: &Rights, topic: &TopicKey, index: i32) -> Result<PartitionId, Failure> {
+    rights.on_topic_key(image, Operation::Write, topic)?;
     rights.on_cluster(image, Operation::Alter)?;
-    let refusal = || Failure::new(ErrorCode::PolicyViolation, "The topic is not mirrored, or has been promoted.");
-    topic.is_mirrored().then_some(()).ok_or_else(refusal)
+    let topic = topic.find(image)?;
+    if !topic.is_mirrored() {
+        return Err(Failure::new(ErrorCode::PolicyViolation, "The topic is not mirrored, or has been promoted."));
+    }
+    Ok(topics::partition_of(topic, index)?)
 }

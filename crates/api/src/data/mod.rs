@@ -1,12 +1,8 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
-<<<<<<< HEAD
-mod copies;
-||||||| f78929e7
-=======
 mod describe_producers;
->>>>>>> int
+mod copies;
 mod fetch;
 mod gaps;
 mod given_up;

@@ -178,7 +178,9 @@ impl Handler for Produce {
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
             let connections = &mut api.connections;
-            let taken = entry.prepare(now, replicas, &to, connections).and_then(|batch| {
+            let taken = if matches!(entry.stage, Stage::Copied(_)) {
+                entry.append_copies(now, replicas, &to, waiter)
+            } else { entry.prepare(now, replicas, &to, connections).and_then(|batch| {
                 let Some(producer) = batch.header().transactional_producer() else {
                     return entry.append(now, replicas, &to, connections, batch, waiter);
                 };
@@ -186,7 +188,7 @@ impl Handler for Produce {
                 let permits = &mut api.participant.permits;
                 let admitted = entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
                 admitted.map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
-            });
+            })};
             match taken {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
@@ -272,11 +274,6 @@ impl Entry {
         let Validated { mut batch, all_keyed, timestamps, first_record, largest_inflated, .. } =
             match mem::replace(&mut self.stage, taken) {
                 Stage::Checked(validated) => validated,
-                Stage::Copied(copied) => {
-                    admit_copy(replicas.image(), &to.rights, topic)?;
-                    self.stage = Stage::Appended { broker_time: false, records: copied.records(), first_record: 0 };
-                    return Ok(replicas.append_copies(now, id, copied.log_end, copied.batches, waiter)?);
-                }
                 Stage::Failed(failure) => return Err(failure),
                 _ => unreachable!("an entry is appended once"),
             };
@@ -311,6 +308,14 @@ impl Entry {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
         Ok(batch)
+    }
+
+    fn append_copies(&mut self, now: Now, replicas: &mut Replicas, to: &Responder, waiter: Waiter) -> Result<(), Failure> {
+        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index)?;
+        let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
+        let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
+        self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
+        Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
     }
 
     /// For a transactional batch. See [`Permits::admit`].

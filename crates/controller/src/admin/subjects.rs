@@ -71,23 +71,11 @@ impl Subjects {
                 Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))
             }
             Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
-<<<<<<< HEAD
             Admin::Mirror(change) if let MirrorChange::Create { name, .. } = &**change => {
                 Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()])
             }
-            Admin::DeleteTopic(_) => {
-                Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() }
-            }
-            Admin::DeleteRecords { .. } => Self { namesake: deletion, ..Self::default() },
-||||||| f78929e7
-            Admin::DeleteTopic(_) => {
-                Self { decided: Vec::from_iter(deletion), namesake: deletion, ..Self::default() }
-            }
-            Admin::DeleteRecords { .. } => Self { namesake: deletion, ..Self::default() },
-=======
             Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake, ..Self::default() },
             Admin::DeleteRecords { .. } => Self { namesake, ..Self::default() },
->>>>>>> int
             Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),
             Admin::DeleteAcls(filter) => {
                 let doomed = image.access().acls().filter(|acl| filter.matches(acl));

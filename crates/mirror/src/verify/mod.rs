@@ -25,8 +25,6 @@ pub struct Verdict {
     pub partitions: usize,
     pub records: u64,
     pub commits: usize,
-    /// Offsets that were not compared, since they lie behind an open transaction.
-    pub unsettled: u64,
     /// Those that the preview has told of.
     pub expected: Vec<String>,
     /// If there is none, both sides are equal.
@@ -58,9 +56,9 @@ impl Mirror {
             }
             sleep(BETWEEN_LOOKS).await;
         };
-        let Verdict { records, unsettled, differences, .. } = self.compare(&plan, &keys).await?;
+        let Verdict { records, differences, .. } = self.compare(&plan, &keys).await?;
         let (commits, of_commits) = self.compare_commits(&plan, &groups).await?;
-        (verdict.records, verdict.unsettled, verdict.commits) = (records, unsettled, commits);
+        (verdict.records, verdict.commits) = (records, commits);
         verdict.differences = [plan.preview.obstacles.clone(), plan.pending(), differences, behind, of_commits].concat();
         verdict.expected = plan.preview.differences;
         Ok(verdict)
@@ -79,7 +77,6 @@ impl Mirror {
         for (key, compared) in keys.iter().zip(crate::at_once(keys, compare).await) {
             let compared = compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
             verdict.records += compared.records;
-            verdict.unsettled += compared.unsettled;
             verdict.differences.extend(compared.difference.map(|difference| format!("in {key}, {difference}")));
         }
         Ok(verdict)

@@ -1,6 +1,7 @@
-//! One side of one partition, batch by batch, with the fate of each batch's transaction.
+//! One side of one partition, batch by batch.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +12,14 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::ends::{Batches, Cursor, Key, Limits, Outcome, Source};
 
-const LIMITS: Limits = Limits { bytes: 4 << 20, wait: Duration::from_millis(500), only_committed: true };
-const TRANSACTIONAL: i16 = 1 << 4;
+const BYTES: usize = 4 << 20;
+const WAIT: Duration = Duration::from_millis(500);
 const BACKOFF: Duration = Duration::from_millis(200);
 
 pub struct Reader {
     cluster: Arc<Cluster>,
     cursor: Cursor,
+    only_committed: bool,
     /// No batch that begins here or later is given.
     pub end: Offset,
     unread: Batches,
@@ -28,22 +30,18 @@ pub struct Reader {
     pub start: Offset,
 }
 
-pub struct Judged {
-    pub batch: Batch,
-    pub is_aborted: bool,
-}
-
 impl Reader {
-    pub fn new(cluster: Arc<Cluster>, key: Key, start: Offset, end: Offset) -> Self {
+    pub fn new(cluster: Arc<Cluster>, key: Key, Range { start, end }: Range<Offset>, only_committed: bool) -> Self {
         let (unread, aborted, aborting) = Default::default();
-        Self { cluster, cursor: Cursor { key, offset: start, epoch: -1 }, end, unread, aborted, aborting, start }
+        Self { cluster, cursor: Cursor { key, offset: start, epoch: -1 }, only_committed, end, unread, aborted, aborting, start }
     }
 
     /// Where the next batch begins, if there is one.
     pub async fn peek(&mut self) -> Outcome<Option<Offset>> {
         let give_up = Instant::now() + self.cluster.client.config().patience;
         while self.unread.is_empty() && self.cursor.offset < self.end {
-            let trouble = match self.cluster.read(slice::from_ref(&self.cursor), LIMITS).await.remove(0) {
+            let limits = Limits { bytes: BYTES, wait: WAIT, only_committed: self.only_committed };
+            let trouble = match self.cluster.read(slice::from_ref(&self.cursor), limits).await.remove(0) {
                 Ok(mut fetched) => {
                     fetched.aborted.sort_by_key(|&(_, first)| !first);
                     (self.unread, self.aborted, self.aborting) = (fetched.batches, fetched.aborted, BTreeSet::new());
@@ -67,17 +65,18 @@ impl Reader {
         Ok(self.unread.headers().next().map(|it| it.base_offset()).filter(|&base| base < self.end))
     }
 
-    /// Only after [`Self::peek`] has found one.
-    pub fn take(&mut self) -> Judged {
+    /// Only after [`Self::peek`] has found one. With `only_committed` it gives no marker and no aborted batch, which Kafka
+    /// leaves for its consumers to drop.
+    pub fn take(&mut self) -> Option<Batch> {
         let batch = self.unread.pop_front().expect("it has been peeked at");
         let header = batch.header();
         while let Some((producer, _)) = self.aborted.pop_if(|(_, first)| *first < header.end_offset()) {
             self.aborting.insert(producer);
         }
-        let producer = header.sequence().filter(|_| header.attributes() & TRANSACTIONAL != 0).map(|it| it.producer);
-        if let Some(producer) = producer.filter(|_| header.is_control()) {
-            self.aborting.remove(&producer);
+        let Some(producer) = header.transactional_producer().filter(|_| self.only_committed) else { return Some(batch) };
+        if header.is_control() {
+            self.aborting.remove(&producer.id);
         }
-        Judged { is_aborted: producer.is_some_and(|it| self.aborting.contains(&it)), batch }
+        (!header.is_control() && !self.aborting.contains(&producer.id)).then_some(batch)
     }
 }

@@ -168,7 +168,7 @@ fn table(topics: &[TopicStatus]) -> String {
     table.or("No topic is mirrored here. Begin with `shoal mirror check --from HOST:PORT`.")
 }
 
-fn in_words(Verdict { topics, partitions, records, commits, unsettled, expected, differences }: &Verdict) -> String {
+fn in_words(Verdict { topics, partitions, records, commits, expected, differences }: &Verdict) -> String {
     let mut lines = vec![format!(
         "Compared {} and {} in {} of {}.",
         count(*records as usize, "record"),
@@ -176,8 +176,6 @@ fn in_words(Verdict { topics, partitions, records, commits, unsettled, expected,
         count(*partitions, "partition"),
         count(*topics, "topic")
     )];
-    let waiting = format!("Not compared: {} behind open transactions.", count(*unsettled as usize, "offset"));
-    lines.extend((*unsettled > 0).then_some(waiting));
     lines.extend(expected.iter().map(|difference| format!("Differs as foreseen: {difference}")));
     lines.extend(differences.iter().take(MOST_SHOWN).map(|difference| format!("DIFFERS: {difference}")));
     lines.push(match differences.len() {

@@ -81,6 +81,10 @@ impl Overdue {
             let Some(log) = replicas.log(id).filter(|log| !log.transactions().open().is_empty()) else {
                 return false;
             };
+            // Their coordinator is the source's. A promotion is an election, after which they are watched again.
+            if replicas.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
+                return false;
+            }
             // A leader that is cut off goes on later, and is not elected again.
             let Ok(leading) = replicas.leading(id) else { return replicas.is_cut_off() };
             let old = log.transactions().open().iter().filter(|(_, open)| open.first < *end_then);
