@@ -1,0 +1,32 @@
+//! Appends a mirror's batches, which come with their offsets.
+
+use shoal_base::{NewBatch, Offset, mark};
+
+use super::Leader;
+use crate::context::Context;
+use crate::notice::{Refusal, Waiter};
+
+impl Leader {
+    /// The source has checked their sequences and their transactions. The log learns of both from the batches, as a follower's does.
+    pub fn append_copies(
+        &mut self,
+        cx: &mut Context,
+        log_end: Offset,
+        batches: Vec<NewBatch>,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        cx.may_take(batches.iter().map(|batch| batch.len()).sum())?;
+        self.begin_write(cx)?;
+        if cx.log(self.id).end() != log_end {
+            mark!("replication: a mirror's write does not continue the log");
+            return Err(Refusal::EndsElsewhere);
+        }
+        let last = batches.len() - 1;
+        for (at, batch) in batches.into_iter().enumerate() {
+            let base_offset = batch.header().base_offset();
+            mark!("replication: a leader appends after a gap", if base_offset > cx.log(self.id).end());
+            self.push(cx, batch, base_offset, (at == last).then_some(waiter));
+        }
+        Ok(())
+    }
+}
