@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::catalog::Selection;
 use crate::cluster::Cluster;
 use crate::commits::{self, Ends, Groups, end_in};
-use crate::ends::Key;
+use crate::ends::{Key, Source};
 use crate::mirror::{Mirror, copy_commits, ends_of, first_and_count, has_members_here};
 
 /// For so long the source must take no write.
@@ -111,9 +111,9 @@ impl Cluster {
             self.needed(&format!("promote {}", copy.name), self.change_mirror(change).await)
         };
         crate::at_once(topics, promote).await.into_iter().collect::<Result<()>>()?;
-        let mirrors = self.mirrors().await?;
-        let ask = async |keys: &[Key]| {
-            let located = crate::ends::Source::locate(self, keys).await.into_iter().zip(keys);
+        let mirrors = &self.mirrors().await?;
+        let ask = |keys: Vec<Key>| async move {
+            let located = self.locate(&keys).await.into_iter().zip(keys);
             let checked = located.map(|(located, key)| match mirrors.get(&key.topic.text) {
                 Some(copy) if located?.epoch < copy.mirror.first_epoch.0 => Err("its leader has not heard of the promotion".into()),
                 _ => Ok(()),

@@ -40,6 +40,8 @@ pub enum Refusal {
     StaleProducerEpoch,
     #[error("the producer's state was evicted, and the batch may have been stored before")]
     EvictedProducer,
+    #[error("the log does not end where a mirror's batches begin")]
+    EndsElsewhere,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

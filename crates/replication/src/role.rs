@@ -181,7 +181,7 @@ impl Replicas {
         self.removed_at.remove(&id);
 
         let cx = &mut self.cx;
-        let retention = Retention { grace: image.settings().retention_grace, ..topic.config.retention };
+        let retention = Retention { grace: image.settings().retention_grace, ..topic.retention() };
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             cx.expiries.call_off(id);
             cx.store.open(id, retention);

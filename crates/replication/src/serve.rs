@@ -88,6 +88,19 @@ impl Replicas {
         leader.await_log_end(cx, waiter)
     }
 
+    /// As [`Self::append`], for at least one batch of a mirror's. They keep their offsets, and the log must end at `log_end`.
+    pub fn append_copies(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        log_end: Offset,
+        batches: Vec<NewBatch>,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.append_copies(cx, log_end, batches, waiter)
+    }
+
     fn leader_for(
         &mut self,
         now: Now,
@@ -95,7 +108,7 @@ impl Replicas {
         batch: &NewBatch,
     ) -> Result<(&mut Leader, &mut Context), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        cx.may_take(batch)?;
+        cx.may_take(batch.len())?;
         Ok((leader, cx))
     }
 
@@ -177,8 +190,8 @@ impl Replicas {
 }
 
 impl Context {
-    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
-        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
+    pub fn may_take(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if self.disk_full || self.overwhelmed || !self.store.can_store(bytes) {
             return Err(Refusal::DiskTrouble);
         }
         if self.controller.is_none() && self.image.settings().writes_need_controller {

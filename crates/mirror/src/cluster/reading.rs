@@ -102,7 +102,7 @@ impl Cluster {
 
     /// As [`Source::locate`], through a failover.
     pub(crate) async fn locate_all(&self, keys: &[Key]) -> Result<Vec<Located>> {
-        self.insist(keys, async |keys| self.locate(keys).await).await
+        self.insist(keys, |keys| async move { self.locate(&keys).await }).await
     }
 
     pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
@@ -115,20 +115,20 @@ impl Cluster {
     }
 
     async fn insist_on_ends(&self, keys: &[Key], only_committed: bool) -> Result<Vec<Offset>> {
-        let ask = async |keys: &[Key]| {
-            _ = self.refresh(keys).await;
-            self.offsets(keys, Edge::End, only_committed).await
+        let ask = |keys: Vec<Key>| async move {
+            _ = self.refresh(&keys).await;
+            self.offsets(&keys, Edge::End, only_committed).await
         };
         Ok(self.insist(keys, ask).await?.into_iter().map(|(offset, ..)| offset).collect())
     }
 
     /// Asks again about those that have failed, for as long as the client's patience lasts.
-    pub(crate) async fn insist<T>(
+    pub(crate) async fn insist<T, F: Future<Output = Vec<Outcome<T>>>>(
         &self,
         keys: &[Key],
-        mut ask: impl AsyncFnMut(&[Key]) -> Vec<Outcome<T>>,
+        ask: impl Fn(Vec<Key>) -> F,
     ) -> Result<Vec<T>> {
-        let (mut outcomes, give_up) = (ask(keys).await, Instant::now() + self.client.config().patience);
+        let (mut outcomes, give_up) = (ask(keys.to_vec()).await, Instant::now() + self.client.config().patience);
         loop {
             let failed = Vec::from_iter((0..keys.len()).filter(|&at| outcomes[at].is_err()));
             if failed.is_empty() || give_up <= Instant::now() {
@@ -136,7 +136,7 @@ impl Cluster {
                 return named.map(|(it, key)| it.map_err(|words| anyhow!("{key}: {words}"))).collect();
             }
             sleep(BACKOFF).await;
-            let again = ask(&Vec::from_iter(failed.iter().map(|&at| keys[at].clone()))).await;
+            let again = ask(failed.iter().map(|&at| keys[at].clone()).collect()).await;
             failed.into_iter().zip(again).for_each(|(at, outcome)| outcomes[at] = outcome);
         }
     }

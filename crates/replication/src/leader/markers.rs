@@ -11,7 +11,7 @@ use crate::notice::{Refusal, Waiter};
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
         let batch = marker_batch(marker, cx.store.timekeeper().time(cx.now).unix_ms);
-        cx.may_take(&batch)?;
+        cx.may_take(batch.len())?;
         // They would open another transaction, about which nobody has asked the coordinator.
         self.give_up_doubted_of(cx, marker.producer.id);
         self.take(cx, batch, SequenceCheck::Next, waiter)

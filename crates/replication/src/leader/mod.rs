@@ -5,6 +5,7 @@
 //! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
 //! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
 
+mod copies;
 mod deletion;
 mod feeding;
 mod generations;
@@ -213,15 +214,9 @@ impl Leader {
         check: SequenceCheck,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        if self.lacks_replicas() {
-            return Err(Refusal::TooFewReplicas);
-        }
-        if self.stuck {
-            return Err(Refusal::Overdue);
-        }
-        self.watch(cx);
+        self.begin_write(cx)?;
         match check {
-            SequenceCheck::Next => self.push(cx, batch, waiter),
+            SequenceCheck::Next => self.push(cx, batch, cx.log(self.id).end(), Some(waiter)),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
                 let written = Written { base_offset, max_timestamp, is_new: false };
@@ -239,10 +234,21 @@ impl Leader {
         Ok(())
     }
 
+    fn begin_write(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        if self.lacks_replicas() {
+            return Err(Refusal::TooFewReplicas);
+        }
+        if self.stuck {
+            return Err(Refusal::Overdue);
+        }
+        self.watch(cx);
+        Ok(())
+    }
+
     /// Followers get the batch before our own disk has it, so all sync at the same time.
-    fn push(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) {
+    fn push(&mut self, cx: &mut Context, batch: NewBatch, base_offset: Offset, waiter: Option<Waiter>) {
         let log = cx.log(self.id);
-        let (base_offset, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
         self.usage.count_write(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
@@ -253,7 +259,7 @@ impl Leader {
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
-                if *sent != base_offset {
+                if *sent != log_end {
                     cx.pace.note_missed(batch.len());
                 } else if peer.has_room() {
                     peer.push_batch(now, *session, high_watermark, &batch);
@@ -271,7 +277,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now, round: cx.rounds });
+        self.waiting.extend(waiter.map(|waiter| Waiting { end, waiter, written, since: now, round: cx.rounds }));
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {

@@ -71,7 +71,7 @@ impl Leader {
         for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.doubted) {
             let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.doubted.len());
             let taken =
-                cx.may_take(&batch).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
+                cx.may_take(batch.len()).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
             if let Err(refusal) = taken {
                 cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
             }

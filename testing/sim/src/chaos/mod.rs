@@ -17,6 +17,7 @@ mod holes;
 mod late_mount;
 mod load;
 mod lone_voter;
+mod mirrored;
 mod mishaps;
 mod nemesis;
 mod outage;
@@ -46,6 +47,7 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
         false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
         }
+        false if seed % 20 == 6 => Sim::run(setup, mirrored::story),
         false => Sim::run(setup, storm),
     }
 }

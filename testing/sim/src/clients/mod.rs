@@ -8,6 +8,7 @@ mod consumer;
 mod flooder;
 mod going_on;
 mod member;
+mod mirror;
 mod namesake;
 mod producer;
 mod routing;
@@ -30,6 +31,7 @@ use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
+pub(crate) use routing::Route;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
 
