@@ -51,7 +51,7 @@ pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
 fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Plan) {
     let subject = format!("user {user:?}");
     match (source.users.get(user).map(Vec::len), target.users.get(user).map(Vec::len)) {
-        (Some(0), None) => return plan.note(subject, "its password cannot be read; give it one with `shoal user create`"),
+        (Some(0), None) => return plan.note(subject, "its password cannot be read; give it one with `shoal user set`"),
         (Some(0), _) | (_, Some(0)) => return,
         (_, present) => plan.preview.new_users += usize::from(present.is_none()),
     }
