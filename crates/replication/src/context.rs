@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId, Sender, TokenBucket};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{BrokerState, Image, Task};
 use shoal_storage::{Log, Lsn, Store};
 
