@@ -25,6 +25,7 @@ name a task:
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
   cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see lab/cases/cases)
   cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bugs/*.md
+  cargo xtask old-clusters     build the commits whose folders are no longer opened, and mirror a cluster of each
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
@@ -34,6 +35,7 @@ name a task:
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
+  cargo xtask mirror [ARGS]    time the mirror beside MirrorMaker 2 (see docs/coming-from-kafka.md)
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)
   cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/endurance.md)";
@@ -62,6 +64,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "cases" => run_cases(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "bugs" => bugs::list().map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "old-clusters" => old_clusters().map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "package" => package::package().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
@@ -69,6 +72,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => capacity(rest),
         Some((task, rest)) if task == "neighbours" => measure("lab/yardstick/neighbours", rest),
+        Some((task, rest)) if task == "mirror" => measure("lab/yardstick/mirror", rest),
         Some((task, rest)) if task == "scale" => measure("lab/scale/scale", rest),
         Some((task, rest)) if task == "backlog" => measure_with_librdkafka("lab/yardstick/backlog", rest),
         Some((task, rest)) if task == "endure" => measure_with_librdkafka("lab/scale/endure", rest),
@@ -120,6 +124,17 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     let systems =
         [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
     measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+}
+
+fn old_clusters() -> Result<()> {
+    tools::fetch()?;
+    let mut programs = Vec::new();
+    for commit in ["02ccf13", "a6a1108"] {
+        build_commit(commit, &format!("target/{commit}"))?;
+        programs.push(root().join(format!("target/{commit}/target/release/shoal")));
+    }
+    let mut test = cargo("test --workspace --test processes -- --ignored mirror::old_clusters");
+    run(test.env("OLD_SHOALS", env::join_paths(programs)?))
 }
 
 /// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.

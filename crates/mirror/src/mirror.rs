@@ -123,7 +123,7 @@ impl Mirror {
 
         let mut planned = Ok(self.planner.carry_out(&catalog, plan).await?);
         let planning = async {
-            let mut began = Instant::now();
+            let mut pace = Pace::new(BETWEEN_PLANS);
             loop {
                 match &planned {
                     Ok(Plan { preview, .. }) if preview.topics > 0 && preview.topics == preview.promoted_topics => return,
@@ -138,7 +138,7 @@ impl Mirror {
                         warn(&mut told, warnings);
                     }
                 }
-                rest(&mut began, BETWEEN_PLANS).await;
+                pace.rest().await;
                 planned = match self.look().await {
                     Ok((catalog, plan)) => self.planner.carry_out(&catalog, plan).await,
                     Err(error) => Err(error),
@@ -146,9 +146,9 @@ impl Mirror {
             }
         };
         let committing = async {
-            let (mut told, mut began) = (BTreeSet::new(), Instant::now());
+            let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
             loop {
-                rest(&mut began, BETWEEN_COMMITS).await;
+                pace.rest().await;
                 let ends = ends.borrow().clone();
                 let warnings = match copy_commits(&source, &target, &ends, true).await {
                     Ok(groups) => groups.iter().map(|group| has_members_here(group)).collect(),
@@ -229,9 +229,26 @@ pub(crate) fn has_members_here(group: &str) -> String {
     format!("group {group:?} has members here, so the commits that it still makes at the source are not copied")
 }
 
-async fn rest(began: &mut Instant, least: Duration) {
-    sleep((REST * began.elapsed()).clamp(least, LONGEST_REST)).await;
-    *began = Instant::now();
+/// Keeps the looks at a large cluster from being a load on it. One that was slow only for a failure does not count.
+struct Pace {
+    least_rest: Duration,
+    began: Instant,
+    /// How long the last looks took.
+    took: [Duration; 8],
+}
+
+impl Pace {
+    fn new(least_rest: Duration) -> Self {
+        Self { least_rest, began: Instant::now(), took: Default::default() }
+    }
+
+    async fn rest(&mut self) {
+        self.took.rotate_left(1);
+        self.took[0] = self.began.elapsed();
+        let quickest = self.took.into_iter().min().unwrap_or_default();
+        sleep((REST * quickest).clamp(self.least_rest, LONGEST_REST)).await;
+        self.began = Instant::now();
+    }
 }
 
 /// "orders-7", "orders-7 and 2 more".

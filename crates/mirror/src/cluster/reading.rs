@@ -51,7 +51,8 @@ impl Source for Cluster {
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
             check(response.error_code, None)?;
-            let mut answers = Vec::new();
+            // One that is left out has nothing for now.
+            let mut answers = Vec::from_iter(asked.iter().map(|it| Answer::named(&it.name, it.index, 0, Default::default())));
             for topic in response.responses {
                 answers.extend(topic.partitions.into_iter().map(|it| {
                     let (index, code) = (it.partition_index, it.error_code);

@@ -5,6 +5,8 @@
 //! lost answer all take the one path that every start takes.
 
 mod lane;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
@@ -150,7 +152,7 @@ impl Flow {
             let state = partition.state();
             let copied = state.copied.unwrap_or_default().end.max(state.source.start);
             progress.partitions += 1;
-            progress.unattached += usize::from(!state.is_joined);
+            progress.unattached += usize::from(!state.is_joined || state.copying.failure.is_some());
             progress.lag += (state.goal.unwrap_or(state.source.end) - copied).max(0) as u64;
             progress.missed += state.missed;
             if let Some((_, words)) = state.trouble().filter(|(since, _)| since.elapsed() >= LASTING) {
@@ -163,17 +165,17 @@ impl Flow {
     /// Waits until every partition has reached its goal, and starts where its source does.
     pub async fn finish(&self, mut report: impl FnMut(Progress)) -> Result<()> {
         let is_done = |state: &State| state.has_reached_goal() && state.due_start().is_none();
-        let (mut best, mut since) = ((0, usize::MAX), Instant::now());
+        let (mut best, mut since) = ((0, u64::MAX, usize::MAX), Instant::now());
         loop {
             let mut left = self.board.all();
             left.retain(|partition| !is_done(&partition.state()));
             let progress = self.progress();
-            let reached = (progress.bytes, left.len());
+            let reached = (progress.bytes, progress.lag, left.len());
             report(progress);
             let Some(first) = left.iter().find(|it| it.state().trouble().is_some()).or(left.first()) else {
                 return Ok(());
             };
-            if reached.0 > best.0 || reached.1 < best.1 {
+            if reached.0 > best.0 || reached.1 < best.1 || reached.2 < best.2 {
                 (best, since) = (reached, Instant::now());
             } else if since.elapsed() > PATIENCE {
                 let trouble = first.state().trouble().map(|(_, words)| words.clone());

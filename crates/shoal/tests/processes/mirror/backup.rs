@@ -56,7 +56,7 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     producer.await_more("wrote", 500);
     producer.stop();
     let look = "shoal acl list; shoal user list; shoal quota list; shoal settings; shoal topic settings stock; shoal consume trimmed --json
-        shoal group describe billing --json | grep -o '\"topic[^}]*\"committed\":[0-9]*'";
+        shoal group describe billing --json | grep -o '\"topic[^}]*\"committed\":[0-9]*' | sort";
     let before = terminal.run(look);
     drop(cluster);
 

@@ -14,6 +14,8 @@ const SETTINGS: &str = "log.cleaner.backoff.ms=100
     transaction.state.log.replication.factor=1
     transaction.state.log.min.isr=1
     transaction.state.log.num.partitions=1
+    log.flush.start.offset.checkpoint.interval.ms=100
+    log.initial.task.delay.ms=100
     broker.session.timeout.ms=3000
     broker.heartbeat.interval.ms=300";
 

@@ -36,8 +36,8 @@ fn records_commits_and_configs_are_moved_out_of_each() {
         new.says("shoal mirror verify", "Both sides are equal.");
         new.says("shoal mirror promote", "Promoted 2 topics");
         mirror.succeeds();
-        let look = "shoal consume trips --json | sort; shoal group describe dispatch --json | grep -o 'positions.*'";
-        assert_eq!(new.run(look), old.run(look));
+        let look = "kcat -q -b $SHOAL_BOOTSTRAP -C -e -t trips -f '%p %o %T %k %s\\n' | sort";
+        assert_eq!((new.run(look).lines().count(), new.run(look)), (6000, old.run(look)));
         new.says("shoal group describe dispatch --json", "\"lag\":5000");
         new.says("shoal topic settings trips | grep ^retention.ms", "86400000");
     }

@@ -34,14 +34,14 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     mirror.prints("only this cluster has it");
     let as_billing = |password| format!("SHOAL_USER=billing SHOAL_PASSWORD={password} shoal consume trips --from -1");
     standby.await_words(&as_billing("marmot"), "100");
-    standby.refuses("shoal topic grow trips 5", "grows when its source does");
+    standby.refuses("shoal topic grow trips -p 5", "grows when its source does");
 
     let mut load = main.start("shoal bench --topics 1 --partitions 6 --producers 2 --rate 500 --warm-up 1 --seconds 4 --threads 1 --keep-topics");
     load.prints("measuring");
     first.kill_a_leader();
     second.kill_a_leader();
     load.succeeds();
-    main.run("shoal topic grow trips 3\nshoal topic set trips retention.ms=1d\necho late | shoal produce trips -p 2");
+    main.run("shoal topic grow trips -p 3\nshoal topic set trips retention.ms=1d\necho late | shoal produce trips -p 2");
     main.run("echo badger | shoal user set billing\nshoal acl remove billing read --topic 'invoices*'");
     standby.await_words(&as_billing("badger"), "late");
     eventually("the loss of a right", || !standby.run("shoal acl list").contains("invoices"));
@@ -49,10 +49,9 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     standby.says("shoal mirror verify", "Both sides are equal.");
     standby.says("shoal mirror status --topics trips --json", "\"lag\":0");
 
-    // A commit arrives without its records, which the quota holds up.
-    main.run("shoal quota set --for-user admin --consume 1\nhead -c 500000 /dev/zero | shoal produce trips -p 1");
-    standby.await_words("shoal consume trips -p 1 | wc -c", "500001");
-    main.run("seq 101 150 | shoal produce trips -p 0\nshoal group seek dispatch trips 150 -p 0");
+    // A commit arrives without its records, as it may just before a site is lost.
+    let ahead = [("trips".to_owned(), [(0, 150)].into())].into();
+    first.ask(async |client| client.commit_offsets("dispatch", &ahead).await).unwrap();
     standby.await_words("shoal group describe dispatch --json", "\"committed\":150");
     drop(first);
     mirror.prints("warning: ");

@@ -1,0 +1,156 @@
+//! A flow between logs in memory, whose calls fail by turns.
+
+use std::sync::atomic::AtomicU32;
+
+use shoal_base::Batch;
+use shoal_records::{BatchBuilder, Codec};
+use uuid::Uuid;
+
+use super::*;
+use crate::ends::{Batches, Cursor, Digest, Fetched, Limits, Name};
+
+/// One partition. A read gives two batches at most.
+#[derive(Default)]
+struct Memory {
+    log: Mutex<Log>,
+    /// Every call of so many does its work and then fails.
+    fails_every: Option<u32>,
+    calls: AtomicU32,
+}
+
+#[derive(Default)]
+struct Log {
+    batches: Vec<Batch>,
+    bounds: Bounds,
+    epoch: i32,
+}
+
+impl Memory {
+    fn of(offsets: impl IntoIterator<Item = Offset>, value: &str) -> Arc<Self> {
+        let memory = Self::default();
+        offsets.into_iter().for_each(|offset| memory.push(offset, value));
+        memory.into()
+    }
+
+    fn push(&self, offset: Offset, value: &str) {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, None, Some(value.as_bytes()));
+        let mut log = self.log();
+        log.batches.push(builder.finish(Codec::None, None).place(offset, LeaderEpoch(0)));
+        log.bounds.end = offset + 1;
+    }
+
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap()
+    }
+
+    fn answer<T>(&self, value: T) -> Outcome<T> {
+        let call = self.calls.fetch_add(1, Relaxed);
+        if self.fails_every.is_some_and(|every| call % every == 1) { Err("no answer".into()) } else { Ok(value) }
+    }
+}
+
+impl Source for Memory {
+    async fn locate(&self, _: &[Key]) -> Vec<Outcome<Located>> {
+        let Log { bounds, epoch, .. } = *self.log();
+        vec![self.answer(Located { server: 0, epoch, bounds })]
+    }
+
+    async fn read(&self, cursors: &[Cursor], _: Limits) -> Vec<Outcome<Fetched>> {
+        sleep(TICK).await;
+        let log = self.log();
+        let read = |cursor: &Cursor| {
+            if cursor.epoch != log.epoch || cursor.offset < log.bounds.start {
+                return Err("it has moved on".to_owned());
+            }
+            let next = log.batches.iter().filter(|it| it.header().end_offset() > cursor.offset).take(2);
+            let batches = Batches::verify(Vec::from_iter(next.map(|it| &it[..])).concat().into())?;
+            self.answer(Fetched { batches, bounds: log.bounds, aborted: Vec::new() })
+        };
+        cursors.iter().map(read).collect()
+    }
+}
+
+impl Sink for Memory {
+    async fn tails(&self, _: &[Key]) -> Vec<Outcome<Tail>> {
+        let log = self.log();
+        vec![self.answer(Tail { bounds: log.bounds, last: log.batches.last().map(|it| Digest::of(it.header())) })]
+    }
+
+    async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
+        let write = |Piece { from, batches, .. }: &Piece| {
+            let (mut log, mut batches) = (self.log(), batches.clone());
+            assert_eq!(*from, log.bounds.end, "a flow that is alone never guesses wrong");
+            log.bounds.end = batches.end().unwrap();
+            log.batches.extend(std::iter::from_fn(|| batches.pop_front()));
+            self.answer(())
+        };
+        pieces.iter().map(write).collect()
+    }
+
+    async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
+        self.log().bounds.start = starts[0].1;
+        vec![self.answer(())]
+    }
+}
+
+fn flow(source: &Arc<Memory>, sink: &Arc<Memory>, goal: Option<Offset>) -> Flow {
+    let flow = Flow::start(source.clone(), sink.clone());
+    flow.copy(Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }.keys(1).map(|key| (key, goal)));
+    flow
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_answers_on_both_sides_store_nothing_twice() {
+    for every in 3..9 {
+        let failing = |every| Arc::new(Memory { fails_every: Some(every), ..Memory::default() });
+        let (source, sink) = (failing(every + 1), failing(every));
+        (5..40).filter(|offset| offset % 7 != 0).for_each(|offset| source.push(offset, "first"));
+        source.log().bounds.start = 5;
+        flow(&source, &sink, Some(40)).finish(drop).await.unwrap();
+        assert_eq!((&sink.log().batches, Bounds { start: 5, end: 40 }), (&source.log().batches, source.log().bounds));
+        assert_eq!(sink.log().bounds, source.log().bounds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_has_lost_records_and_written_others_is_not_followed() {
+    let (source, sink) = (Memory::of(0..10, "first"), Arc::<Memory>::default());
+    let flow = flow(&source, &sink, None);
+    sleep(PATIENCE).await;
+    *source.log() = Log { epoch: 1, ..Log::default() };
+    for (end, words) in [(8, "ends before its copy"), (10, "other records"), (20, "other records")] {
+        let begin = source.log().bounds.end;
+        (begin..end).for_each(|offset| source.push(offset, "second"));
+        sleep(PATIENCE).await;
+        assert!(flow.progress().troubles.keys().any(|it| it.contains(words)), "{:?}", flow.progress());
+        assert_eq!(sink.log().batches, Memory::of(0..10, "first").log().batches);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_ends_alone_are_no_finished_copy() {
+    let (source, sink) = (Memory::of(0..10, "first"), Memory::of(0..10, "second"));
+    let error = flow(&source, &sink, Some(10)).finish(drop).await.unwrap_err();
+    assert!(error.to_string().contains("trips-0: the source has other records"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_retention_has_overtaken_starts_where_its_source_does_and_says_so() {
+    for end in [50, 60] {
+        let (source, sink) = (Memory::of(50..end, "first"), Memory::of(0..10, "first"));
+        source.log().bounds = Bounds { start: 50, end };
+        let flow = flow(&source, &sink, Some(end));
+        flow.finish(drop).await.unwrap();
+        assert_eq!((sink.log().bounds, flow.progress().missed), (Bounds { start: 50, end }, 40));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_gaps_goes_on_to_the_records_that_may_have_made_them() {
+    for (lacking, end) in [(3, 30), (-1, 10)] {
+        let (source, sink) = (Memory::of((0..30).filter(|&it| it != lacking), "first"), Arc::<Memory>::default());
+        flow(&source, &sink, Some(10)).finish(drop).await.unwrap();
+        assert_eq!(sink.log().bounds.end, end);
+    }
+}
