@@ -126,6 +126,10 @@ fn one_of_each_kind() -> Vec<Record> {
             broker,
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
         ),
+        Record::TopicMirrored(
+            topic,
+            shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }.into(),
+        ),
     ]
 }
 

@@ -41,3 +41,4 @@ mod transactions;
 mod transcripts;
 mod up;
 mod upgrade;
+mod watching;
