@@ -189,6 +189,7 @@ fn records_and_images_keep_their_bytes() {
         kind 42: 53619dd2
         kind 43: bfb8d345
         kind 44: 73d29f0a
+        kind 45: 370f601c
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);
