@@ -73,10 +73,12 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Credentials) => {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
-            Ok(Question::SetCredential { user, hash, credential }) => match copied_credential(api, user, hash, credential) {
-                Ok(step) => return change(api, call, vec![step]),
-                Err(failure) => refuse(failure),
-            },
+            Ok(Question::SetCredential { user, hash, credential }) => {
+                match copied_credential(api, user, hash, credential) {
+                    Ok(step) => return change(api, call, vec![step]),
+                    Err(failure) => refuse(failure),
+                }
+            }
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }

@@ -112,7 +112,8 @@ pub(crate) fn refuse_internal(topic: &Topic) -> Result<(), Failure> {
 }
 
 pub(crate) fn refuse_mirrored(topic: &Topic) -> Result<(), Failure> {
-    const MIRRORED: &str = "This topic is mirrored from another cluster, and takes no writes until `shoal mirror promote`.";
+    const MIRRORED: &str =
+        "This topic is mirrored from another cluster, and takes no writes until `shoal mirror promote`.";
     if topic.is_mirrored() { Err(Failure::new(ErrorCode::PolicyViolation, MIRRORED)) } else { Ok(()) }
 }
 

@@ -34,7 +34,8 @@ impl Mirror {
         if active >= Version::SECOND {
             return Ok(());
         }
-        let message = format!("A mirror needs cluster version {}; see `shoal raise-version`.", Version::SECOND);
+        let message =
+            format!("A mirror needs cluster version {}; see `shoal raise-version`.", Version::SECOND);
         Err(Refusal::new(RefusalKind::InvalidRequest, message))
     }
 }

@@ -128,7 +128,8 @@ fn one_of_each_kind() -> Vec<Record> {
         ),
         Record::TopicMirrored(
             topic,
-            shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }.into(),
+            shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }
+                .into(),
         ),
     ]
 }

@@ -88,7 +88,11 @@ impl fmt::Display for Acl {
         let operation = word(shoal_metadata::Operation::numbered(self.operation), self.operation);
         let kind = word(shoal_metadata::ResourceKind::numbered(self.kind), self.kind);
         let (may, star) = (if self.denies() { "may not" } else { "may" }, self.pattern == Self::PREFIXED);
-        write!(f, "{principal:?} {may} {operation} {kind} {name:?}{} from {host:?}", if star { "*" } else { "" })
+        write!(
+            f,
+            "{principal:?} {may} {operation} {kind} {name:?}{} from {host:?}",
+            if star { "*" } else { "" }
+        )
     }
 }
 
@@ -114,14 +118,22 @@ impl Selection {
 
     pub fn has(&self, topic: &str) -> bool {
         let names_it = |pattern: &String| matches(pattern, topic);
-        (self.included.is_empty() || self.included.iter().any(names_it)) && !self.excluded.iter().any(names_it)
+        (self.included.is_empty() || self.included.iter().any(names_it))
+            && !self.excluded.iter().any(names_it)
     }
 
     /// A name that is mistyped must not pass for a topic that was copied. A prefix may be of topics to come.
-    pub(crate) fn check_names<'a>(&self, place: &str, topics: impl Iterator<Item = &'a String> + Clone) -> anyhow::Result<()> {
-        let is_lacking = |name: &&String| !name.trim().ends_with('*') && !topics.clone().any(|it| matches(name, it));
+    pub(crate) fn check_names<'a>(
+        &self,
+        place: &str,
+        topics: impl Iterator<Item = &'a String> + Clone,
+    ) -> anyhow::Result<()> {
+        let is_lacking =
+            |name: &&String| !name.trim().ends_with('*') && !topics.clone().any(|it| matches(name, it));
         match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
-            Some(name) => anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *"),
+            Some(name) => {
+                anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *")
+            }
             None => Ok(()),
         }
     }

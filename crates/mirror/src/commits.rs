@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest};
 use serde::{Deserialize, Serialize};
 use shoal_base::Offset;
@@ -41,7 +43,9 @@ pub struct Commit {
 
 impl Group {
     pub fn all(&self) -> impl Iterator<Item = (&String, i32, &Commit)> {
-        self.commits.iter().flat_map(|(topic, commits)| commits.iter().map(move |(&index, it)| (topic, index, it)))
+        self.commits
+            .iter()
+            .flat_map(|(topic, commits)| commits.iter().map(move |(&index, it)| (topic, index, it)))
     }
 
     pub fn get(&self, topic: &str, index: i32) -> Option<&Commit> {
@@ -60,7 +64,8 @@ pub fn lacking(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     for (name, group) in source {
         for (topic, index, commit) in group.all() {
             let Some(end) = end_in(ends, topic, index) else { continue };
-            let wanted = Commit { offset: commit.offset.min(end), note: commit.note.clone(), is_copied: true };
+            let wanted =
+                Commit { offset: commit.offset.min(end), note: commit.note.clone(), is_copied: true };
             let present = target.get(name).and_then(|it| it.get(topic, index));
             if present.is_none_or(|present| present.is_copied && *present != wanted) {
                 let commits = &mut lacking.entry(name.clone()).or_default().commits;
@@ -78,7 +83,11 @@ impl Cluster {
         loop {
             let listed = self.needed("list the groups", self.client.groups(None).await)?;
             if listed.lacks_coordinator || !listed.unanswered.is_empty() {
-                ensure!(Instant::now() < give_up, "cannot list the groups: {} lacks a coordinator", self.role());
+                ensure!(
+                    Instant::now() < give_up,
+                    "cannot list the groups: {} lacks a coordinator",
+                    self.role()
+                );
                 sleep(10 * self.client.config().retry_backoff).await;
                 continue;
             }
@@ -89,7 +98,8 @@ impl Cluster {
                 let has_members = !matches!(found.state.as_str(), "Empty" | "Dead");
                 let mut group = Group { has_members, commits: BTreeMap::new() };
                 for it in found.positions {
-                    let commit = Commit { offset: it.committed, note: it.note, is_copied: it.leader_epoch == COPIED };
+                    let commit =
+                        Commit { offset: it.committed, note: it.note, is_copied: it.leader_epoch == COPIED };
                     group.commits.entry(it.topic).or_default().insert(it.partition, commit);
                 }
                 (found.name, group)
@@ -109,21 +119,30 @@ impl Cluster {
                         .with_committed_leader_epoch(COPIED)
                         .with_committed_metadata(Some(commit.note.clone().into()))
                 });
-                OffsetCommitRequestTopic::default().with_name(topic_name(topic)).with_partitions(partitions.collect())
+                OffsetCommitRequestTopic::default()
+                    .with_name(topic_name(topic))
+                    .with_partitions(partitions.collect())
             });
-            let mut request =
-                OffsetCommitRequest::default().with_group_id(GroupId(name.clone().into())).with_topics(topics.collect());
-            request.unknown_tagged_fields.extend(only_while_mirrored.then(|| (MIRROR_TAG, Default::default())));
+            let mut request = OffsetCommitRequest::default()
+                .with_group_id(GroupId(name.clone().into()))
+                .with_topics(topics.collect());
+            request
+                .unknown_tagged_fields
+                .extend(only_while_mirrored.then(|| (MIRROR_TAG, Default::default())));
             let give_up = Instant::now() + self.client.config().patience;
             loop {
                 let response = self.client.call_once(self.client.coordinator(name).await?, &request).await;
                 let outcome = response.and_then(|response| {
                     let codes = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
                     // Its topic has just been promoted.
-                    codes.filter(|&code| code != ResponseError::PolicyViolation.code()).try_for_each(|code| check(code, None))
+                    codes
+                        .filter(|&code| code != ResponseError::PolicyViolation.code())
+                        .try_for_each(|code| check(code, None))
                 });
                 match outcome {
-                    Err(error) if error.code() == Some(ResponseError::UnknownMemberId) => return Ok(Some(name.clone())),
+                    Err(error) if error.code() == Some(ResponseError::UnknownMemberId) => {
+                        return Ok(Some(name.clone()));
+                    }
                     Err(error) if error.is_retriable() && Instant::now() < give_up => {
                         sleep(self.client.config().retry_backoff).await;
                     }
@@ -132,7 +151,8 @@ impl Cluster {
             }
         };
         let outcomes = crate::at_once(groups, write).await.into_iter().zip(groups.keys());
-        let refused = outcomes.map(|(outcome, name)| self.needed(&format!("commit for the group {name:?}"), outcome));
+        let refused =
+            outcomes.map(|(outcome, name)| self.needed(&format!("commit for the group {name:?}"), outcome));
         refused.filter_map(Result::transpose).collect()
     }
 }

@@ -195,7 +195,8 @@ impl Batches {
 
     /// Whether some offset from this one to the end has no record.
     pub fn has_gaps(&self, mut from: Offset) -> bool {
-        self.headers().any(|it| std::mem::replace(&mut from, it.end_offset()) < it.base_offset() || !is_dense(it))
+        self.headers()
+            .any(|it| std::mem::replace(&mut from, it.end_offset()) < it.base_offset() || !is_dense(it))
     }
 
     /// Takes batches off the front for as long as they are wanted.

@@ -60,7 +60,8 @@ impl Mirror {
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
         let Options { selection, with_access, .. } = &self.planner.options;
         let catalog = self.source.catalog(selection, *with_access).await?;
-        let own = self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
+        let own =
+            self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
         ensure!(own.as_deref() != Some(&catalog.cluster), "--from and --bootstrap name the same cluster");
         let plan = self.planner.plan(&catalog).await?;
         Ok((catalog, plan))
@@ -77,7 +78,9 @@ impl Mirror {
         let quotas = match self.source.quotas().await.map(|quotas| quotas.len()) {
             Ok(0) => None,
             Ok(quotas) => Some(format!("{}: not copied; see `shoal quota set`", count(quotas, "quota"))),
-            Err(error) => Some(format!("quotas: not copied, and the source does not tell of its own ({error})")),
+            Err(error) => {
+                Some(format!("quotas: not copied, and the source does not tell of its own ({error})"))
+            }
         };
         plan.preview.differences.extend(quotas);
         Ok((catalog, plan))
@@ -91,7 +94,11 @@ impl Mirror {
         let groups = self.source.groups().await?;
         self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         let lacking = commits::lacking(&groups, &self.target.groups().await?, &without_ends(&keys));
-        self.target.commit(&lacking, true).await?.iter().for_each(|group| report(News::Warning(has_members_here(group))));
+        self.target
+            .commit(&lacking, true)
+            .await?
+            .iter()
+            .for_each(|group| report(News::Warning(has_members_here(group))));
         Ok(())
     }
 
@@ -126,7 +133,11 @@ impl Mirror {
             let mut pace = Pace::new(BETWEEN_PLANS);
             loop {
                 match &planned {
-                    Ok(Plan { preview, .. }) if preview.topics > 0 && preview.topics == preview.promoted_topics => return,
+                    Ok(Plan { preview, .. })
+                        if preview.topics > 0 && preview.topics == preview.promoted_topics =>
+                    {
+                        return;
+                    }
                     Ok(plan) => {
                         let keys = plan.mirrored();
                         ends.replace(without_ends(&keys));
@@ -163,7 +174,12 @@ impl Mirror {
                 sleep(BETWEEN_REPORTS).await;
                 let progress = flow.progress();
                 let troubles = progress.troubles.iter();
-                warn(&mut told, troubles.map(|(words, keys)| format!("{}: {words}", first_and_count(&keys[0], keys.len()))).collect());
+                warn(
+                    &mut told,
+                    troubles
+                        .map(|(words, keys)| format!("{}: {words}", first_and_count(&keys[0], keys.len())))
+                        .collect(),
+                );
                 report.borrow_mut()(News::Progress(progress));
             }
         };
@@ -176,7 +192,11 @@ impl Mirror {
 }
 
 /// The topics that mirrors have made, whether or not one is running.
-pub async fn status(source: Option<&Cluster>, target: &Cluster, selection: &Selection) -> Result<Vec<TopicStatus>> {
+pub async fn status(
+    source: Option<&Cluster>,
+    target: &Cluster,
+    selection: &Selection,
+) -> Result<Vec<TopicStatus>> {
     let (ours, mirrors) = (target.catalog(selection, false).await?, target.mirrors().await?);
     let theirs = match source {
         Some(source) => source.catalog(selection, false).await?,
@@ -205,7 +225,12 @@ pub async fn status(source: Option<&Cluster>, target: &Cluster, selection: &Sele
 }
 
 /// Gives the groups that have members at the target, and lack commits there.
-pub(crate) async fn copy_commits(source: &Cluster, target: &Cluster, ends: &Ends, only_while_mirrored: bool) -> Result<Vec<String>> {
+pub(crate) async fn copy_commits(
+    source: &Cluster,
+    target: &Cluster,
+    ends: &Ends,
+    only_while_mirrored: bool,
+) -> Result<Vec<String>> {
     // The source's are read last, so that they are the newer.
     let present = target.groups().await?;
     target.commit(&commits::lacking(&source.groups().await?, &present, ends), only_while_mirrored).await
@@ -226,7 +251,9 @@ pub(crate) fn ends_of(keys: &[Key], ends: impl IntoIterator<Item = Offset>) -> E
 }
 
 pub(crate) fn has_members_here(group: &str) -> String {
-    format!("group {group:?} has members here, so the commits that it still makes at the source are not copied")
+    format!(
+        "group {group:?} has members here, so the commits that it still makes at the source are not copied"
+    )
 }
 
 /// Keeps the looks at a large cluster from being a load on it. One that was slow only for a failure does not count.

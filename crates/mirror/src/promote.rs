@@ -23,7 +23,10 @@ impl Mirror {
     /// Copies the rest first, and waits so long for the source to fall quiet. Gives the topics' names.
     pub async fn promote(&mut self, patience: Duration) -> Result<Vec<String>> {
         let (catalog, plan) = self.first_look().await?;
-        ensure!(!plan.copies.is_empty(), "no topic of that source is mirrored here; run `shoal mirror` first");
+        ensure!(
+            !plan.copies.is_empty(),
+            "no topic of that source is mirrored here; run `shoal mirror` first"
+        );
         let plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let (source, target, keys) = (&*self.source, &*self.target, plan.mirrored());
         self.catch_up(&keys, drop).await?;
@@ -51,7 +54,9 @@ impl Mirror {
         let all = plan.keys(|_, _| true);
         copy_commits(source, target, &ends_of(&all, target.ends(&all).await?), false).await?;
         if let Some(key) = moved(&keys, &ends, &source.ends(&keys).await?) {
-            bail!("the topics are promoted, but {key} has since been written to at the source, and those records are not here");
+            bail!(
+                "the topics are promoted, but {key} has since been written to at the source, and those records are not here"
+            );
         }
         Ok(plan.copies.into_keys().collect())
     }
@@ -67,7 +72,9 @@ impl Mirror {
         } else if let Some(key) = moved(keys, ends, &stable) {
             Some(format!("{key} has an open transaction at the source; end it, or let it time out"))
         } else if let Some(group) = still_reading(&groups, &by_name) {
-            Some(format!("group {group:?} has members at the source, and records left to read; stop them, or let them finish"))
+            Some(format!(
+                "group {group:?} has members at the source, and records left to read; stop them, or let them finish"
+            ))
         } else {
             occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
         })
@@ -75,13 +82,17 @@ impl Mirror {
 }
 
 fn moved(keys: &[Key], before: &[Offset], after: &[Offset]) -> Option<String> {
-    let moved = Vec::from_iter(keys.iter().zip(before.iter().zip(after)).filter(|(_, (before, after))| before != after));
+    let moved = Vec::from_iter(
+        keys.iter().zip(before.iter().zip(after)).filter(|(_, (before, after))| before != after),
+    );
     moved.first().map(|(key, _)| first_and_count(key, moved.len()))
 }
 
 /// What such a group commits later would not be copied.
 fn still_reading<'a>(groups: &'a Groups, ends: &Ends) -> Option<&'a String> {
-    let is_behind = |(topic, index, commit): (&String, i32, &commits::Commit)| end_in(ends, topic, index) > Some(commit.offset);
+    let is_behind = |(topic, index, commit): (&String, i32, &commits::Commit)| {
+        end_in(ends, topic, index) > Some(commit.offset)
+    };
     groups.iter().find(|(_, group)| group.has_members && group.all().any(is_behind)).map(|(name, _)| name)
 }
 
@@ -91,7 +102,9 @@ pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result
     mirrors.retain(|name, _| catalog.topics.contains_key(name));
     selection.check_names("the mirror", mirrors.keys())?;
     ensure!(!mirrors.is_empty(), "no topic is mirrored here");
-    let keys = Vec::from_iter(mirrors.values().flat_map(|copy| catalog.topics[&copy.name].keys(&copy.name, copy.id)));
+    let keys = Vec::from_iter(
+        mirrors.values().flat_map(|copy| catalog.topics[&copy.name].keys(&copy.name, copy.id)),
+    );
     // A group that was further on at the source would pass over what is written here next.
     let take_back = async |only_while_mirrored| {
         let (ends, groups) = (ends_of(&keys, target.ends(&keys).await?), target.groups().await?);
@@ -105,7 +118,11 @@ pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result
 
 impl Cluster {
     /// Each topic comes with its source's highest epoch. It returns once all these partitions' leaders take writes.
-    pub(crate) async fn promote(&self, topics: impl Iterator<Item = (&MirroredTopic, i32)>, keys: &[Key]) -> Result<()> {
+    pub(crate) async fn promote(
+        &self,
+        topics: impl Iterator<Item = (&MirroredTopic, i32)>,
+        keys: &[Key],
+    ) -> Result<()> {
         let promote = async |(copy, epoch): (&MirroredTopic, i32)| {
             let change = MirrorChange::Promote { topic: copy.id, source_epoch: LeaderEpoch(epoch) };
             self.needed(&format!("promote {}", copy.name), self.change_mirror(change).await)
@@ -115,7 +132,9 @@ impl Cluster {
         let ask = |keys: Vec<Key>| async move {
             let located = self.locate(&keys).await.into_iter().zip(keys);
             let checked = located.map(|(located, key)| match mirrors.get(&key.topic.text) {
-                Some(copy) if located?.epoch < copy.mirror.first_epoch.0 => Err("its leader has not heard of the promotion".into()),
+                Some(copy) if located?.epoch < copy.mirror.first_epoch.0 => {
+                    Err("its leader has not heard of the promotion".into())
+                }
                 _ => Ok(()),
             });
             checked.collect()

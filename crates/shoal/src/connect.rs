@@ -106,7 +106,9 @@ pub struct Peer<'a> {
 
 pub fn config_for(peer: Peer<'_>) -> Result<Config> {
     let Peer { mechanism, password_variable, tls_flag, .. } = peer;
-    let identity = peer.client_cert.map(|certificate| Identity::read(certificate, peer.client_key.unwrap_or(certificate)));
+    let identity = peer
+        .client_cert
+        .map(|certificate| Identity::read(certificate, peer.client_key.unwrap_or(certificate)));
     let tls = peer.tls || peer.tls_ca.is_some() || identity.is_some();
     let identity = identity.transpose()?;
     let login = peer.user.map(|user| {

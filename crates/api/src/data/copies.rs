@@ -25,10 +25,12 @@ impl Copied {
     /// `allowance` is the number of batches that the request may still hold.
     pub fn read(tag: &[u8], mut records: &[u8], allowance: &mut usize) -> Result<Self, Failure> {
         let invalid = |why| Failure::from(RecordError::Invalid(why));
-        let log_end = tag.try_into().map(Offset::from_be_bytes).map_err(|_| invalid("a copy names no offset"))?;
+        let log_end =
+            tag.try_into().map(Offset::from_be_bytes).map_err(|_| invalid("a copy names no offset"))?;
         let (mut batches, mut end) = (Vec::new(), log_end);
         while !records.is_empty() || batches.is_empty() {
-            *allowance = allowance.checked_sub(1).ok_or(invalid("a request may copy at most 4,096 batches"))?;
+            *allowance =
+                allowance.checked_sub(1).ok_or(invalid("a request may copy at most 4,096 batches"))?;
             let batch = NewBatch::copy_from(records).map_err(RecordError::from)?;
             let header = batch.header();
             let span = header.end_offset() - header.base_offset();
@@ -52,12 +54,20 @@ impl Copied {
 }
 
 /// A copy speaks for any producer and ends any transaction, so the right to write is not enough.
-pub(super) fn admit_copy(image: &Image, rights: &Rights, topic: &TopicKey, index: i32) -> Result<PartitionId, Failure> {
+pub(super) fn admit_copy(
+    image: &Image,
+    rights: &Rights,
+    topic: &TopicKey,
+    index: i32,
+) -> Result<PartitionId, Failure> {
     rights.on_topic_key(image, Operation::Write, topic)?;
     rights.on_cluster(image, Operation::Alter)?;
     let topic = topic.find(image)?;
     if !topic.is_mirrored() {
-        return Err(Failure::new(ErrorCode::PolicyViolation, "The topic is not mirrored, or has been promoted."));
+        return Err(Failure::new(
+            ErrorCode::PolicyViolation,
+            "The topic is not mirrored, or has been promoted.",
+        ));
     }
     Ok(topics::partition_of(topic, index)?)
 }

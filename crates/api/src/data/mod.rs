@@ -1,8 +1,8 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
-mod describe_producers;
 mod copies;
+mod describe_producers;
 mod fetch;
 mod gaps;
 mod given_up;

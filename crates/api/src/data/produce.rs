@@ -116,7 +116,8 @@ impl Produce {
                     None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
                 };
                 let stage = stage.unwrap_or_else(Stage::Failed);
-                let sequence = if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
+                let sequence =
+                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -180,15 +181,19 @@ impl Handler for Produce {
             let connections = &mut api.connections;
             let taken = if matches!(entry.stage, Stage::Copied(_)) {
                 entry.append_copies(now, replicas, &to, waiter)
-            } else { entry.prepare(now, replicas, &to, connections).and_then(|batch| {
-                let Some(producer) = batch.header().transactional_producer() else {
-                    return entry.append(now, replicas, &to, connections, batch, waiter);
-                };
-                let name = self.transactional_id.as_deref();
-                let permits = &mut api.participant.permits;
-                let admitted = entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
-                admitted.map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
-            })};
+            } else {
+                entry.prepare(now, replicas, &to, connections).and_then(|batch| {
+                    let Some(producer) = batch.header().transactional_producer() else {
+                        return entry.append(now, replicas, &to, connections, batch, waiter);
+                    };
+                    let name = self.transactional_id.as_deref();
+                    let permits = &mut api.participant.permits;
+                    let admitted =
+                        entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
+                    admitted
+                        .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+                })
+            };
             match taken {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
@@ -310,7 +315,13 @@ impl Entry {
         Ok(batch)
     }
 
-    fn append_copies(&mut self, now: Now, replicas: &mut Replicas, to: &Responder, waiter: Waiter) -> Result<(), Failure> {
+    fn append_copies(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
         let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index)?;
         let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
         let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));

@@ -114,7 +114,8 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
         Admin::Mirror(change) => {
-            let named = |uuid| image.topic_with_uuid(uuid).map_or("a deleted topic".into(), |it| topic(&it.id));
+            let named =
+                |uuid| image.topic_with_uuid(uuid).map_or("a deleted topic".into(), |it| topic(&it.id));
             match &**change {
                 MirrorChange::Create { name, source, .. } => format!("mirror topic {name:?} from {source:?}"),
                 MirrorChange::Follow { topic, .. } => format!("keep {} like its source", named(*topic)),

@@ -116,13 +116,21 @@ pub(crate) fn all_credentials<'a>(
     rights: &Rights,
 ) -> Result<BTreeMap<&'a str, &'a [Credential]>, Failure> {
     if !rights.is_unbound() {
-        return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, "Only a super user may read credentials."));
+        return Err(Failure::new(
+            ErrorCode::ClusterAuthorizationFailed,
+            "Only a super user may read credentials.",
+        ));
     }
     rights.audit(|| "reads the credentials of all users".to_owned());
     Ok(image.access().users().map(|user| (user, image.access().credentials(user))).collect())
 }
 
-pub(crate) fn copied_credential(api: &Api, user: String, hash: Hash, credential: Option<Credential>) -> Result<Admin, Failure> {
+pub(crate) fn copied_credential(
+    api: &Api,
+    user: String,
+    hash: Hash,
+    credential: Option<Credential>,
+) -> Result<Admin, Failure> {
     check_user(api, &user)?;
     enforced(api)?;
     let is_possible = credential.as_ref().is_none_or(|it| {

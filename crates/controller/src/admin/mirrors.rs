@@ -16,7 +16,12 @@ const MARGIN: u32 = 100_000;
 const HIGHEST_SOURCE_EPOCH: LeaderEpoch = LeaderEpoch(3 << 29);
 const LONGEST_SOURCE: usize = 256;
 
-pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, change: MirrorChange) -> Answer {
+pub fn change(
+    draft: &mut Draft,
+    layout: &mut Option<Layout>,
+    rng: &mut SmallRng,
+    change: MirrorChange,
+) -> Answer {
     Mirror::check_exists_in(draft.image().version)?;
     match change {
         MirrorChange::Create { name, source, source_epoch, partitions, copies, config } => {
@@ -58,9 +63,10 @@ pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
 /// Partitions that the source lacks would put keys in other places than it does.
 pub fn refuse_growth(image: &Image, id: TopicId) -> Answer {
     match image.topic(id).filter(|topic| topic.is_mirrored()) {
-        Some(Topic { name, .. }) => {
-            refuse(RefusalKind::InvalidRequest, format!("{name} is mirrored, and grows when its source does."))
-        }
+        Some(Topic { name, .. }) => refuse(
+            RefusalKind::InvalidRequest,
+            format!("{name} is mirrored, and grows when its source does."),
+        ),
         None => Ok(()),
     }
 }

@@ -6,8 +6,8 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, MirrorChange, NameFilter, Operation, QuotaEntity,
-    QuotaKey, Settings, SubjectId, TopicConfig,
+    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, MirrorChange, NameFilter, Operation,
+    QuotaEntity, QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
 /// Their hashes are on record, so new kinds go at the end.

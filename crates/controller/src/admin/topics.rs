@@ -6,7 +6,8 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
 use shoal_metadata::{
-    Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig, check_keys_exist_in,
+    Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig,
+    check_keys_exist_in,
 };
 
 use super::{Answer, check_assignment, find_topic, refuse};

@@ -65,7 +65,8 @@ impl Manifest {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (json, seal) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').context("it is cut short")?);
+        let (json, seal) =
+            bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').context("it is cut short")?);
         let Seal { format, blake3 } = serde_json::from_slice(seal).context("its end is damaged")?;
         ensure!(format <= FORMAT, "it is of format {format}, which needs a later release of Shoal");
         ensure!(blake3::hash(json).to_string() == blake3, "it is damaged");

@@ -53,14 +53,23 @@ impl Summary {
     fn of(manifest: &Manifest, selection: &Selection) -> Self {
         let logs = || manifest.logs.iter().filter(|(topic, _)| selection.has(topic));
         let partitions = logs().flat_map(|(topic, logs)| {
-            let reach = |(partition, &Log { bounds: Bounds { start, end }, .. })| Reach { topic: topic.clone(), partition, start, end };
+            let reach = |(partition, &Log { bounds: Bounds { start, end }, .. })| Reach {
+                topic: topic.clone(),
+                partition,
+                start,
+                end,
+            };
             logs.iter().enumerate().map(reach)
         });
         Self {
             name: manifest.name.clone(),
             began_unix_ms: manifest.began_unix_ms,
             cluster: manifest.catalog.cluster.clone(),
-            bytes: logs().flat_map(|(_, logs)| logs).flat_map(|log| &log.extents).map(|extent| extent.bytes).sum(),
+            bytes: logs()
+                .flat_map(|(_, logs)| logs)
+                .flat_map(|log| &log.extents)
+                .map(|extent| extent.bytes)
+                .sum(),
             groups: manifest.groups.len(),
             partitions: partitions.collect(),
         }
@@ -78,7 +87,13 @@ impl Store {
     }
 
     /// Unless it is to be `full`, it copies only what the last backup lacks.
-    pub async fn back_up(&self, source: Arc<Cluster>, options: &Options, full: bool, mut report: impl FnMut(News)) -> Result<Summary> {
+    pub async fn back_up(
+        &self,
+        source: Arc<Cluster>,
+        options: &Options,
+        full: bool,
+        mut report: impl FnMut(News),
+    ) -> Result<Summary> {
         let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64;
         let last_name = self.names().await?.pop();
         let last = match &last_name {
@@ -95,9 +110,13 @@ impl Store {
             bail!("{self} has the backups of another cluster; give each cluster a folder of its own");
         }
         if catalog.access.iter().flat_map(|access| access.users.values()).any(Vec::is_empty) {
-            bail!("only a super user of Shoal can read the users' credentials; log in as one, or add --without-access");
+            bail!(
+                "only a super user of Shoal can read the users' credentials; log in as one, or add --without-access"
+            );
         }
-        groups.values_mut().for_each(|group| group.commits.retain(|topic, _| catalog.topics.contains_key(topic)));
+        groups
+            .values_mut()
+            .for_each(|group| group.commits.retain(|topic, _| catalog.topics.contains_key(topic)));
         groups.retain(|_, group| !group.commits.is_empty());
 
         let number = last_name.and_then(|name| number_of(&name)).map_or(1, |last| last.saturating_add(1));
@@ -111,7 +130,9 @@ impl Store {
             catalog,
         };
         self.begin_logs(&mut manifest, last.filter(|_| !full).unwrap_or_default()).await?;
-        let keys = Vec::from_iter(manifest.catalog.topics.iter().flat_map(|(name, topic)| topic.keys(name, Uuid::max())));
+        let keys = Vec::from_iter(
+            manifest.catalog.topics.iter().flat_map(|(name, topic)| topic.keys(name, Uuid::max())),
+        );
         let ends = settled_ends(&source, &keys).await?;
 
         let writer = Arc::new(Writer::new(self.clone(), manifest));
@@ -129,7 +150,8 @@ impl Store {
         let objects = self.objects().await?;
         for (name, topic) in &manifest.catalog.topics {
             let earlier = last.catalog.topics.get(name);
-            let goes_on = earlier.is_some_and(|it| it.id == topic.id && !it.is_compacted()) && !topic.is_compacted();
+            let goes_on =
+                earlier.is_some_and(|it| it.id == topic.id && !it.is_compacted()) && !topic.is_compacted();
             let mut logs = last.logs.remove(name).filter(|_| goes_on).unwrap_or_default();
             logs.resize(topic.partitions as usize, Log::default());
             for log in logs.iter_mut().filter(|log| !log.extents.iter().all(|extent| objects.hold(extent))) {
@@ -143,8 +165,13 @@ impl Store {
     async fn check_objects(&self, manifest: &Manifest, selection: &Selection) -> Result<()> {
         let objects = self.objects().await?;
         for (topic, logs) in manifest.logs.iter().filter(|(topic, _)| selection.has(topic)) {
-            if let Some(extent) = logs.iter().flat_map(|log| &log.extents).find(|extent| !objects.hold(extent)) {
-                bail!("{} is missing from {self} or is cut short, and it held records of {topic}", extent.object);
+            if let Some(extent) =
+                logs.iter().flat_map(|log| &log.extents).find(|extent| !objects.hold(extent))
+            {
+                bail!(
+                    "{} is missing from {self} or is cut short, and it held records of {topic}",
+                    extent.object
+                );
             }
         }
         Ok(())
@@ -158,7 +185,8 @@ impl Store {
         mut options: Options,
         mut report: impl FnMut(News),
     ) -> Result<Summary> {
-        let is_named = |it: &&String| name.is_none_or(|name| *it == name || number_of(it) == name.parse().ok());
+        let is_named =
+            |it: &&String| name.is_none_or(|name| *it == name || number_of(it) == name.parse().ok());
         let names = self.names().await?;
         let found = names.iter().rfind(is_named).with_context(|| match name {
             Some(name) => format!("{self} has no backup {name:?}; see `shoal backup list`"),
@@ -179,7 +207,10 @@ impl Store {
         if is_whole {
             let present = target.catalog(&Selection::default(), false).await?.topics;
             let other = present.keys().find(|name| !plan.copies.contains_key(*name));
-            ensure!(other.is_none(), "this cluster has topics of its own; use a new one, or name some with --topics");
+            ensure!(
+                other.is_none(),
+                "this cluster has topics of its own; use a new one, or name some with --topics"
+            );
             for (name, value) in &manifest.settings {
                 let change = [(name.clone(), Some(value.clone()))];
                 match target.client.change_settings(Scope::Cluster, &change).await {
@@ -197,14 +228,18 @@ impl Store {
         let ends_in = |keys: &[Key]| Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
         let promoted = plan.keys(|_, copy| copy.mirror.is_promoted);
         let present = promoted.iter().zip(target.ends(&promoted).await?);
-        if let Some((key, _)) = present.zip(ends_in(&promoted)).find(|&((_, end), wanted)| end != wanted).map(|it| it.0) {
+        if let Some((key, _)) =
+            present.zip(ends_in(&promoted)).find(|&((_, end), wanted)| end != wanted).map(|it| it.0)
+        {
             bail!("{key} has been restored before, and differs from this backup; delete the topic first");
         }
-        let flow = Flow::start(Arc::new(Reader { store: self.clone(), manifest: manifest.clone() }), target.clone());
+        let flow =
+            Flow::start(Arc::new(Reader { store: self.clone(), manifest: manifest.clone() }), target.clone());
         flow.copy(keys.iter().cloned().zip(ends_in(&keys).into_iter().map(Some)));
         flow.finish(|progress| report(News::Progress(progress))).await?;
 
-        let lacking = commits::lacking(&manifest.groups, &target.groups().await?, &ends_of(&keys, ends_in(&keys)));
+        let lacking =
+            commits::lacking(&manifest.groups, &target.groups().await?, &ends_of(&keys, ends_in(&keys)));
         for group in target.commit(&lacking, true).await? {
             report(News::Warning(format!("group {group:?} has members, so its commits are not restored")));
         }
@@ -222,7 +257,9 @@ impl Store {
 /// Ends by which the transactions that are open now have ended, if they do so soon. A restore aborts any other.
 async fn settled_ends(source: &Cluster, keys: &[Key]) -> Result<Vec<Offset>> {
     let (ends, give_up) = (source.ends(keys).await?, Instant::now() + LONGEST_WAIT);
-    while Instant::now() < give_up && source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end) {
+    while Instant::now() < give_up
+        && source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end)
+    {
         sleep(BETWEEN_LOOKS).await;
     }
     source.ends(keys).await

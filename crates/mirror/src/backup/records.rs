@@ -8,7 +8,9 @@ use shoal_base::{Offset, crc32c};
 
 use super::manifest::{Extent, Manifest};
 use super::store::{RECORDS, Store};
-use crate::ends::{Batches, Cursor, Digest, Fetched, Key, Limits, Located, Outcome, Piece, Sink, Source, Tail};
+use crate::ends::{
+    Batches, Cursor, Digest, Fetched, Key, Limits, Located, Outcome, Piece, Sink, Source, Tail,
+};
 
 /// One that is being made. Each write is one object, whatever the number of its partitions.
 pub struct Writer {
@@ -30,7 +32,10 @@ impl Writer {
 impl Sink for Writer {
     async fn tails(&self, keys: &[Key]) -> Vec<Outcome<Tail>> {
         let manifest = self.manifest();
-        keys.iter().map(|key| manifest.log(key)).map(|log| Ok(Tail { bounds: log.bounds, last: log.last })).collect()
+        keys.iter()
+            .map(|key| manifest.log(key))
+            .map(|log| Ok(Tail { bounds: log.bounds, last: log.last }))
+            .collect()
     }
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
@@ -75,7 +80,9 @@ pub struct Reader {
 
 impl Source for Reader {
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
-        keys.iter().map(|key| Ok(Located { server: 0, epoch: 0, bounds: self.manifest.log(key).bounds })).collect()
+        keys.iter()
+            .map(|key| Ok(Located { server: 0, epoch: 0, bounds: self.manifest.log(key).bounds }))
+            .collect()
     }
 
     /// One extent of each partition, as far as the limit allows.
@@ -92,7 +99,8 @@ impl Source for Reader {
                 return Ok(Fetched { bounds, ..Fetched::default() });
             };
             let key = object.clone();
-            let found = self.store.call(move |bucket| bucket.get_range(&key, position..position + bytes)).await;
+            let found =
+                self.store.call(move |bucket| bucket.get_range(&key, position..position + bytes)).await;
             let found = found.map_err(|error| error.to_string())?;
             if crc32c(&found) != checksum {
                 return Err(format!("the object {object} is damaged"));

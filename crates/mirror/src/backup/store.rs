@@ -39,7 +39,10 @@ impl Store {
 
     /// The oldest first.
     pub(super) async fn names(&self) -> Result<Vec<String>> {
-        let entries = self.call(|bucket| bucket.list(MANIFESTS, "", usize::MAX)).await.context("cannot list the backups")?;
+        let entries = self
+            .call(|bucket| bucket.list(MANIFESTS, "", usize::MAX))
+            .await
+            .context("cannot list the backups")?;
         let names = entries.iter().filter_map(|it| it.key.rsplit('/').next()?.strip_suffix(".json"));
         let mut names = Vec::from_iter(names.filter(|name| number_of(name).is_some()).map(str::to_owned));
         names.sort_by_key(|name| number_of(name));
@@ -54,11 +57,16 @@ impl Store {
 
     pub(super) async fn write(&self, manifest: &Manifest) -> Result<()> {
         let (key, bytes) = (key_of(&manifest.name), manifest.encode());
-        self.call(move |bucket| bucket.put(&key, bytes.into())).await.context("cannot write the backup's manifest")
+        self.call(move |bucket| bucket.put(&key, bytes.into()))
+            .await
+            .context("cannot write the backup's manifest")
     }
 
     pub(super) async fn objects(&self) -> Result<Objects> {
-        let entries = self.call(|bucket| bucket.list(RECORDS, "", usize::MAX)).await.context("cannot list the records")?;
+        let entries = self
+            .call(|bucket| bucket.list(RECORDS, "", usize::MAX))
+            .await
+            .context("cannot list the records")?;
         Ok(Objects(entries.into_iter().map(|it| (it.key, it.bytes)).collect()))
     }
 
@@ -74,7 +82,8 @@ impl Store {
         self.call(move |bucket| bucket.delete(&manifests)).await?;
         // A backup that is under way has at least the newest number.
         let newest = kept.last().and_then(|name| number_of(name));
-        let is_of_earlier = |key: &String| key.split('/').nth(1).and_then(number_of).is_some_and(|it| Some(it) < newest);
+        let is_of_earlier =
+            |key: &String| key.split('/').nth(1).and_then(number_of).is_some_and(|it| Some(it) < newest);
         let objects = self.objects().await?.0.into_keys();
         let unneeded = Vec::from_iter(objects.filter(|key| is_of_earlier(key) && !needed.contains(key)));
         self.call(move |bucket| bucket.delete(&unneeded)).await.map(|()| old.len())

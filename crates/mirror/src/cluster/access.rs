@@ -8,8 +8,8 @@ use kafka_protocol::messages::alter_client_quotas_request::{EntityData, EntryDat
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::{
-    AlterClientQuotasRequest, CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest, DescribeClientQuotasRequest,
-    DescribeUserScramCredentialsRequest,
+    AlterClientQuotasRequest, CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest,
+    DescribeClientQuotasRequest, DescribeUserScramCredentialsRequest,
 };
 use shoal_auth::Credential;
 use shoal_client::{Error, Target, check};
@@ -25,7 +25,9 @@ impl Cluster {
     pub(super) async fn access(&self) -> Result<Access> {
         let acls = match self.acls().await {
             Err(error) if error.code() == Some(SecurityDisabled) => None,
-            outcome => Some(self.needed("read the ACLs", outcome).context("add --without-access to leave them out")?),
+            outcome => Some(
+                self.needed("read the ACLs", outcome).context("add --without-access to leave them out")?,
+            ),
         };
         let users = self.needed("list the users", self.users().await)?;
         Ok(Access { is_enforced: acls.is_some(), acls: acls.unwrap_or_default(), users })
@@ -71,7 +73,9 @@ impl Cluster {
         match self.client.ask(&Question::Credentials).await {
             // It is Kafka or an earlier Shoal, or we are no super user.
             Err(Error::Unsupported(_)) => Ok(names),
-            Err(error) if matches!(error.code(), Some(InvalidRequest | ClusterAuthorizationFailed)) => Ok(names),
+            Err(error) if matches!(error.code(), Some(InvalidRequest | ClusterAuthorizationFailed)) => {
+                Ok(names)
+            }
             outcome => outcome,
         }
     }
@@ -108,13 +112,21 @@ impl Cluster {
             .with_host_filter(Some(acl.host.into()));
         let request = DeleteAclsRequest::default().with_filters(vec![filter]);
         let removing = self.client.call(Target::Any, &request, |response| {
-            response.filter_results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
+            response
+                .filter_results
+                .iter()
+                .try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
         });
         self.needed("remove an ACL", removing.await)
     }
 
     /// `None` removes the user's password of that hash.
-    pub(crate) async fn set_credential(&self, user: &str, hash: shoal_auth::Hash, credential: Option<Credential>) -> Result<()> {
+    pub(crate) async fn set_credential(
+        &self,
+        user: &str,
+        hash: shoal_auth::Hash,
+        credential: Option<Credential>,
+    ) -> Result<()> {
         let question = Question::SetCredential { user: user.to_owned(), hash, credential };
         self.needed(&format!("copy the user {user:?}"), self.client.ask(&question).await)
     }
@@ -126,7 +138,9 @@ impl Cluster {
             let quotas = response.entries.iter().flatten().map(|entry| {
                 let parts = entry.entity.iter();
                 Quota {
-                    entity: parts.map(|it| (it.entity_type.to_string(), it.entity_name.as_deref().map(Into::into))).collect(),
+                    entity: parts
+                        .map(|it| (it.entity_type.to_string(), it.entity_name.as_deref().map(Into::into)))
+                        .collect(),
                     values: entry.values.iter().map(|it| (it.key.to_string(), it.value)).collect(),
                 }
             });
@@ -136,10 +150,11 @@ impl Cluster {
     }
 
     pub(crate) async fn set_quota(&self, Quota { entity, values }: Quota) -> Result<()> {
-        let parts = entity
-            .into_iter()
-            .map(|(kind, name)| EntityData::default().with_entity_type(kind.into()).with_entity_name(name.map(Into::into)));
-        let ops = values.into_iter().map(|(key, value)| OpData::default().with_key(key.into()).with_value(value));
+        let parts = entity.into_iter().map(|(kind, name)| {
+            EntityData::default().with_entity_type(kind.into()).with_entity_name(name.map(Into::into))
+        });
+        let ops =
+            values.into_iter().map(|(key, value)| OpData::default().with_key(key.into()).with_value(value));
         let entry = EntryData::default().with_entity(parts.collect()).with_ops(ops.collect());
         let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
         let altering = self.client.call(Target::Any, &request, |response| {

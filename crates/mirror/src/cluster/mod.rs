@@ -93,7 +93,8 @@ impl Cluster {
         let mut routes = self.routes.write().expect("nobody panics with the lock");
         for topic in response.topics.iter().filter(|topic| topic.error_code == 0) {
             let Some(name) = topic.name.clone() else { continue };
-            let leaders = topic.partitions.iter().map(|it| (it.partition_index, (it.leader_id, it.leader_epoch)));
+            let leaders =
+                topic.partitions.iter().map(|it| (it.partition_index, (it.leader_id, it.leader_epoch)));
             routes.insert(name.to_string(), Routes { name, id: topic.topic_id, leaders: leaders.collect() });
         }
     }
@@ -105,12 +106,19 @@ impl Cluster {
         Ok(())
     }
 
-    fn route<'a, I>(&self, routes: &HashMap<String, Routes>, item: &'a I, key: &Key) -> Outcome<Asked<'a, I>> {
+    fn route<'a, I>(
+        &self,
+        routes: &HashMap<String, Routes>,
+        item: &'a I,
+        key: &Key,
+    ) -> Outcome<Asked<'a, I>> {
         let is_meant = |it: &&Routes| [key.topic.source_id, key.topic.copy_id].contains(&it.id);
         let topic = routes.get(&key.topic.text).filter(is_meant);
-        let topic = topic.ok_or_else(|| format!("{} does not have the topic, or has made it anew", self.role))?;
+        let topic =
+            topic.ok_or_else(|| format!("{} does not have the topic, or has made it anew", self.role))?;
         let leader = topic.leaders.get(&key.index).filter(|(leader, _)| leader.0 >= 0);
-        let &(leader, epoch) = leader.ok_or_else(|| format!("the partition has no leader at {}", self.role))?;
+        let &(leader, epoch) =
+            leader.ok_or_else(|| format!("the partition has no leader at {}", self.role))?;
         Ok(Asked { item, name: topic.name.clone(), id: topic.id, index: key.index, leader, epoch })
     }
 
@@ -140,8 +148,10 @@ impl Cluster {
                 }
             }
         }
-        let (places, calls): (Vec<_>, Vec<_>) =
-            by_leader.into_iter().map(|(leader, (places, asked))| (places, ask(Target::Broker(leader), asked))).unzip();
+        let (places, calls): (Vec<_>, Vec<_>) = by_leader
+            .into_iter()
+            .map(|(leader, (places, asked))| (places, ask(Target::Broker(leader), asked)))
+            .unzip();
         for (places, answers) in places.into_iter().zip(join_all(calls).await) {
             let answers = answers.unwrap_or_else(|error| {
                 places.into_iter().for_each(|at| outcomes[at] = Some(Err(self.in_words(&error))));

@@ -40,7 +40,8 @@ impl Source for Cluster {
                         .with_fetch_offset(it.item.offset)
                         .with_partition_max_bytes(limits.bytes as i32)
                 });
-                let topic = FetchTopic::default().with_topic(asked[0].name.clone()).with_topic_id(asked[0].id);
+                let topic =
+                    FetchTopic::default().with_topic(asked[0].name.clone()).with_topic_id(asked[0].id);
                 topic.with_partitions(partitions.collect())
             });
             let request = FetchRequest::default()
@@ -52,7 +53,9 @@ impl Source for Cluster {
             let response = self.client.call_once(leader, &request).await?;
             check(response.error_code, None)?;
             // One that is left out has nothing for now.
-            let mut answers = Vec::from_iter(asked.iter().map(|it| Answer::named(&it.name, it.index, 0, Default::default())));
+            let mut answers = Vec::from_iter(
+                asked.iter().map(|it| Answer::named(&it.name, it.index, 0, Default::default())),
+            );
             for topic in response.responses {
                 answers.extend(topic.partitions.into_iter().map(|it| {
                     let (index, code) = (it.partition_index, it.error_code);
@@ -76,22 +79,31 @@ impl Source for Cluster {
 
 impl Cluster {
     /// Each comes with the leader that gave it, and that leader's epoch.
-    async fn offsets(&self, keys: &[Key], edge: Edge, only_committed: bool) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
+    async fn offsets(
+        &self,
+        keys: &[Key],
+        edge: Edge,
+        only_committed: bool,
+    ) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
         let list = async |leader, asked: Vec<Asked<'_, Key>>| {
             let topics = by_topic(&asked).map(|asked| {
                 let partitions = asked.iter().map(|it| {
                     let partition = ListOffsetsPartition::default().with_partition_index(it.index);
                     partition.with_current_leader_epoch(it.epoch).with_timestamp(edge.timestamp())
                 });
-                ListOffsetsTopic::default().with_name(asked[0].name.clone()).with_partitions(partitions.collect())
+                ListOffsetsTopic::default()
+                    .with_name(asked[0].name.clone())
+                    .with_partitions(partitions.collect())
             });
             let request = ListOffsetsRequest::default()
                 .with_replica_id(BrokerId(-1))
                 .with_isolation_level(only_committed.into())
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
-            let epochs: std::collections::HashMap<_, _> = asked.iter().map(|it| ((&it.name, it.index), it.epoch)).collect();
-            let all = response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+            let epochs: std::collections::HashMap<_, _> =
+                asked.iter().map(|it| ((&it.name, it.index), it.epoch)).collect();
+            let all =
+                response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
             let answers = all.filter_map(|(name, it)| {
                 let found = (it.offset, asked[0].leader, *epochs.get(&(name, it.partition_index))?);
                 Some(Answer::named(name, it.partition_index, it.error_code, found))
@@ -129,7 +141,8 @@ impl Cluster {
         keys: &[Key],
         ask: impl Fn(Vec<Key>) -> F,
     ) -> Result<Vec<T>> {
-        let (mut outcomes, give_up) = (ask(keys.to_vec()).await, Instant::now() + self.client.config().patience);
+        let (mut outcomes, give_up) =
+            (ask(keys.to_vec()).await, Instant::now() + self.client.config().patience);
         loop {
             let failed = Vec::from_iter((0..keys.len()).filter(|&at| outcomes[at].is_err()));
             if failed.is_empty() || give_up <= Instant::now() {

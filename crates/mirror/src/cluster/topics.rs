@@ -49,7 +49,11 @@ impl Cluster {
         })
     }
 
-    async fn add_configs(&self, names: &[String], topics: &mut BTreeMap<String, Topic>) -> shoal_client::Result<()> {
+    async fn add_configs(
+        &self,
+        names: &[String],
+        topics: &mut BTreeMap<String, Topic>,
+    ) -> shoal_client::Result<()> {
         let resources = names.iter().map(|name| {
             let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
             resource.with_resource_name(name.clone().into()).with_configuration_keys(None)
@@ -68,7 +72,9 @@ impl Cluster {
             let Some(topic) = topics.get_mut(result.resource_name.as_str()) else { continue };
             for (config, value) in result.configs.iter().filter_map(|it| Some((it, it.value.as_ref()?))) {
                 topic.configs.insert(config.name.to_string(), value.to_string());
-                topic.given.extend((config.config_source == GIVEN_TO_THE_TOPIC).then(|| config.name.to_string()));
+                topic
+                    .given
+                    .extend((config.config_source == GIVEN_TO_THE_TOPIC).then(|| config.name.to_string()));
             }
         }
         Ok(())
@@ -77,7 +83,9 @@ impl Cluster {
     /// By name, and with every change that has been made so far.
     pub(crate) async fn mirrors(&self) -> Result<BTreeMap<String, MirroredTopic>> {
         let mirrors: Vec<MirroredTopic> = match self.client.ask(&Question::Mirrors).await {
-            Err(Error::Unsupported(_)) => bail!("--bootstrap must name a cluster of Shoal, as only that keeps offsets"),
+            Err(Error::Unsupported(_)) => {
+                bail!("--bootstrap must name a cluster of Shoal, as only that keeps offsets")
+            }
             outcome => self.needed("list the mirrored topics", outcome)?,
         };
         Ok(mirrors.into_iter().map(|it| (it.name.clone(), it)).collect())
@@ -96,7 +104,9 @@ impl Cluster {
     /// Why no topic could have these configs, if none could.
     pub(crate) async fn objection_to(&self, configs: &BTreeMap<String, String>) -> Result<Option<String>> {
         let configs = configs.iter().map(|(name, value)| {
-            CreatableTopicConfig::default().with_name(name.clone().into()).with_value(Some(value.clone().into()))
+            CreatableTopicConfig::default()
+                .with_name(name.clone().into())
+                .with_value(Some(value.clone().into()))
         });
         let topic = CreatableTopic::default()
             .with_name(topic_name("__shoal_mirror_rehearsal"))

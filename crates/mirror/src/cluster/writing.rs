@@ -26,7 +26,8 @@ impl Sink for Cluster {
         // A response may have room for only some of them, and a cold read may miss it.
         for _ in 0..keys.len() + 10 {
             let lacking = tails.iter().enumerate().filter_map(|(at, tail)| {
-                let tail = tail.as_ref().ok().filter(|it| it.last.is_none() && it.bounds.start < it.bounds.end)?;
+                let tail =
+                    tail.as_ref().ok().filter(|it| it.last.is_none() && it.bounds.start < it.bounds.end)?;
                 Some((at, Cursor { key: keys[at].clone(), offset: tail.bounds.end - 1, epoch: -1 }))
             });
             let (places, cursors): (Vec<_>, Vec<_>) = lacking.unzip();
@@ -41,23 +42,28 @@ impl Sink for Cluster {
             }
         }
         let is_whole = |tail: &Tail| tail.last.is_some() || tail.bounds.start == tail.bounds.end;
-        let checked = |tail| if is_whole(&tail) { Ok(tail) } else { Err("the copy's last batch cannot be read".into()) };
+        let checked = |tail| {
+            if is_whole(&tail) { Ok(tail) } else { Err("the copy's last batch cannot be read".into()) }
+        };
         tails.into_iter().map(|tail| tail.and_then(checked)).collect()
     }
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
         let produce = async |leader, asked: Vec<Asked<'_, Piece>>| {
             let mut answers = Vec::new();
-            let sending = self.client.pipeline(leader, &requests_for(&asked), |_, response| {
-                for topic in response.responses {
-                    answers.extend(topic.partition_responses.iter().map(|it| Answer {
-                        name: topic.name.clone(),
-                        id: topic.topic_id,
-                        index: it.index,
-                        outcome: check(it.error_code, it.error_message.as_deref()),
-                    }));
-                }
-            }).await;
+            let sending = self
+                .client
+                .pipeline(leader, &requests_for(&asked), |_, response| {
+                    for topic in response.responses {
+                        answers.extend(topic.partition_responses.iter().map(|it| Answer {
+                            name: topic.name.clone(),
+                            id: topic.topic_id,
+                            index: it.index,
+                            outcome: check(it.error_code, it.error_message.as_deref()),
+                        }));
+                    }
+                })
+                .await;
             sending.map(|()| answers)
         };
         self.ask_leaders(pieces, |piece| &piece.key, produce).await
@@ -66,15 +72,21 @@ impl Sink for Cluster {
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         let delete = async |leader, asked: Vec<Asked<'_, (Key, Offset)>>| {
             let topics = by_topic(&asked).map(|asked| {
-                let partitions = asked
-                    .iter()
-                    .map(|it| DeleteRecordsPartition::default().with_partition_index(it.index).with_offset(it.item.1));
-                DeleteRecordsTopic::default().with_name(asked[0].name.clone()).with_partitions(partitions.collect())
+                let partitions = asked.iter().map(|it| {
+                    DeleteRecordsPartition::default().with_partition_index(it.index).with_offset(it.item.1)
+                });
+                DeleteRecordsTopic::default()
+                    .with_name(asked[0].name.clone())
+                    .with_partitions(partitions.collect())
             });
-            let request = DeleteRecordsRequest::default().with_topics(topics.collect()).with_timeout_ms(TIMEOUT_MS);
+            let request =
+                DeleteRecordsRequest::default().with_topics(topics.collect()).with_timeout_ms(TIMEOUT_MS);
             let response = self.client.call_once(leader, &request).await?;
             let answers = response.topics.iter().flat_map(|topic| {
-                topic.partitions.iter().map(|it| Answer::named(&topic.name, it.partition_index, it.error_code, ()))
+                topic
+                    .partitions
+                    .iter()
+                    .map(|it| Answer::named(&topic.name, it.partition_index, it.error_code, ()))
             });
             Ok(answers.collect())
         };
@@ -109,7 +121,11 @@ fn requests_for(asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
                 .with_unknown_tagged_field(MIRROR_TAG, from.to_be_bytes().to_vec().into());
             from = part.end().expect("a request has room for a batch");
             let topic = TopicProduceData::default().with_name(name.clone()).with_topic_id(*id);
-            requests.last_mut().expect("one was just begun").topic_data.push(topic.with_partition_data(vec![data]));
+            requests
+                .last_mut()
+                .expect("one was just begun")
+                .topic_data
+                .push(topic.with_partition_data(vec![data]));
         }
     }
     requests

@@ -20,7 +20,8 @@ const LEAST_BYTES: usize = 64 << 10;
 /// Rounds grow while they take under half of this, and shrink if they take longer. So a narrow link times nothing out.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const LONG_POLL: Duration = Duration::from_millis(500);
-const PARTED: &str = "the source has other records than its copy at the same offsets, so it has lost some that the copy has";
+const PARTED: &str =
+    "the source has other records than its copy at the same offsets, so it has lost some that the copy has";
 
 /// A partition's place in a lane. When it is dropped, the partition is attached again.
 pub(super) struct Track {
@@ -111,8 +112,12 @@ pub(super) async fn run(
         let writing = async {
             let outcomes = sink.write(&pieces).await;
             let failed = outcomes.iter().map(Result::is_err).collect::<Vec<_>>();
-            for ((track, piece), outcome) in tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes) {
-                board.bytes.fetch_add(outcome.as_ref().map_or(0, |()| piece.batches.bytes().len() as u64), Relaxed);
+            for ((track, piece), outcome) in
+                tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes)
+            {
+                board
+                    .bytes
+                    .fetch_add(outcome.as_ref().map_or(0, |()| piece.batches.bytes().len() as u64), Relaxed);
                 track.partition.state().note_written(piece, outcome);
             }
             failed
@@ -129,8 +134,11 @@ pub(super) async fn run(
         let failed = std::iter::repeat_n(false, tracks.len() - pieces.len()).chain(failed);
         let (mut read, mut served) = (read.into_iter(), Vec::new());
         pieces.clear();
-        for ((mut track, is_read), has_failed) in mem::take(&mut tracks).into_iter().zip(is_read).zip(failed) {
-            let Some(fetched) = is_read.then(|| read.next()).flatten().filter(|_| !has_failed) else { continue };
+        for ((mut track, is_read), has_failed) in mem::take(&mut tracks).into_iter().zip(is_read).zip(failed)
+        {
+            let Some(fetched) = is_read.then(|| read.next()).flatten().filter(|_| !has_failed) else {
+                continue;
+            };
             match fetched.and_then(|fetched| track.take(fetched)) {
                 Ok(None) => tracks.push(track),
                 Ok(Some(piece)) => {

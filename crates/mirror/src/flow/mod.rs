@@ -179,7 +179,8 @@ impl Flow {
                 (best, since) = (reached, Instant::now());
             } else if since.elapsed() > PATIENCE {
                 let trouble = first.state().trouble().map(|(_, words)| words.clone());
-                let trouble = trouble.unwrap_or("the source gives no record where it says that it has some".into());
+                let trouble =
+                    trouble.unwrap_or("the source gives no record where it says that it has some".into());
                 bail!("cannot copy {}: {trouble}", crate::mirror::first_and_count(&first.key, left.len()));
             }
             sleep(TICK).await;
@@ -204,7 +205,9 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
                 state.is_attached = true;
                 detached.push(Track::new(partition.clone()));
             }
-            if let Some(start) = state.due_start().filter(|_| !state.is_raising_start && state.raising_start.is_due()) {
+            if let Some(start) =
+                state.due_start().filter(|_| !state.is_raising_start && state.raising_start.is_due())
+            {
                 state.is_raising_start = true;
                 starts.push((partition.clone(), start));
             }
@@ -244,10 +247,15 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
     let (mut attached, mut emptied) = (Vec::new(), Vec::new());
     for ((mut track, tail), located) in tracks.into_iter().zip(tails).zip(located) {
         match tail.and_then(|tail| join(&track.partition, tail, located?)) {
-            Ok((tail, Located { bounds: Bounds { start, end }, .. })) if start == end && tail.bounds.end < end => {
+            Ok((tail, Located { bounds: Bounds { start, end }, .. }))
+                if start == end && tail.bounds.end < end =>
+            {
                 // The source has deleted all that it had, and only a batch can move a log's end.
                 let batches = NewBatch::empty().place(end - 1, LeaderEpoch(0)).into();
-                emptied.push((Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches }, track));
+                emptied.push((
+                    Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches },
+                    track,
+                ));
             }
             Ok((tail, located)) => {
                 track.begin(tail, located);

@@ -46,7 +46,11 @@ impl Memory {
 
     fn answer<T>(&self, value: T) -> Outcome<T> {
         let call = self.calls.fetch_add(1, Relaxed);
-        if self.fails_every.is_some_and(|every| call % every == 1) { Err("no answer".into()) } else { Ok(value) }
+        if self.fails_every.is_some_and(|every| call % every == 1) {
+            Err("no answer".into())
+        } else {
+            Ok(value)
+        }
     }
 }
 
@@ -74,7 +78,12 @@ impl Source for Memory {
 impl Sink for Memory {
     async fn tails(&self, _: &[Key]) -> Vec<Outcome<Tail>> {
         let log = self.log();
-        vec![self.answer(Tail { bounds: log.bounds, last: log.batches.last().map(|it| Digest::of(it.header())) })]
+        vec![
+            self.answer(Tail {
+                bounds: log.bounds,
+                last: log.batches.last().map(|it| Digest::of(it.header())),
+            }),
+        ]
     }
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
@@ -96,7 +105,11 @@ impl Sink for Memory {
 
 fn flow(source: &Arc<Memory>, sink: &Arc<Memory>, goal: Option<Offset>) -> Flow {
     let flow = Flow::start(source.clone(), sink.clone());
-    flow.copy(Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }.keys(1).map(|key| (key, goal)));
+    flow.copy(
+        Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }
+            .keys(1)
+            .map(|key| (key, goal)),
+    );
     flow
 }
 
@@ -108,7 +121,10 @@ async fn lost_answers_on_both_sides_store_nothing_twice() {
         (5..40).filter(|offset| offset % 7 != 0).for_each(|offset| source.push(offset, "first"));
         source.log().bounds.start = 5;
         flow(&source, &sink, Some(40)).finish(drop).await.unwrap();
-        assert_eq!((&sink.log().batches, Bounds { start: 5, end: 40 }), (&source.log().batches, source.log().bounds));
+        assert_eq!(
+            (&sink.log().batches, Bounds { start: 5, end: 40 }),
+            (&source.log().batches, source.log().bounds)
+        );
         assert_eq!(sink.log().bounds, source.log().bounds);
     }
 }
@@ -149,7 +165,8 @@ async fn a_copy_that_retention_has_overtaken_starts_where_its_source_does_and_sa
 #[tokio::test(start_paused = true)]
 async fn a_copy_with_gaps_goes_on_to_the_records_that_may_have_made_them() {
     for (lacking, end) in [(3, 30), (-1, 10)] {
-        let (source, sink) = (Memory::of((0..30).filter(|&it| it != lacking), "first"), Arc::<Memory>::default());
+        let (source, sink) =
+            (Memory::of((0..30).filter(|&it| it != lacking), "first"), Arc::<Memory>::default());
         flow(&source, &sink, Some(10)).finish(drop).await.unwrap();
         assert_eq!(sink.log().bounds.end, end);
     }

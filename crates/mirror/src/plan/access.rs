@@ -30,7 +30,10 @@ pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
     for acl in source.acls.difference(&target.acls) {
         match is_possible(acl) {
             true => plan.added_acls.push(acl.clone()),
-            false => plan.note(format!("ACL {acl}"), "left out, since Shoal knows no such principal, host or operation"),
+            false => plan.note(
+                format!("ACL {acl}"),
+                "left out, since Shoal knows no such principal, host or operation",
+            ),
         }
     }
     // Nothing is allowed before what limits it is there.
@@ -44,14 +47,17 @@ pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
     plan.removed_acls.sort_by_key(Acl::denies);
     plan.preview.new_acls = plan.added_acls.len();
 
-    let users = source.users.keys().chain(target.users.keys().filter(|user| !source.users.contains_key(*user)));
+    let users =
+        source.users.keys().chain(target.users.keys().filter(|user| !source.users.contains_key(*user)));
     users.filter(|user| *user != FIRST_ADMIN).for_each(|user| plan_user(user, [last, source, target], plan));
 }
 
 fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Plan) {
     let subject = format!("user {user:?}");
     match (source.users.get(user).map(Vec::len), target.users.get(user).map(Vec::len)) {
-        (Some(0), None) => return plan.note(subject, "its password cannot be read; give it one with `shoal user set`"),
+        (Some(0), None) => {
+            return plan.note(subject, "its password cannot be read; give it one with `shoal user set`");
+        }
         (Some(0), _) | (_, Some(0)) => return,
         (_, present) => plan.preview.new_users += usize::from(present.is_none()),
     }
@@ -70,7 +76,9 @@ fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Pla
         }
     }
     match source.users.contains_key(user) {
-        true if differs => plan.note(subject, "it has another password here; delete the user to have it copied"),
+        true if differs => {
+            plan.note(subject, "it has another password here; delete the user to have it copied")
+        }
         false if differs => plan.note(subject, "only this cluster has it"),
         _ => {}
     }

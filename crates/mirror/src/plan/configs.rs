@@ -27,7 +27,8 @@ impl Configs {
         let mut wanted = topic.configs.clone();
         wanted.retain(|config, value| {
             let key = TopicConfig::KEYS.iter().find(|key| key.name == config).filter(|key| key.has_effect());
-            let is_other_default = key.is_some_and(|key| settings.inherited_by(name, key).unwrap_or(key.default) != value);
+            let is_other_default =
+                key.is_some_and(|key| settings.inherited_by(name, key).unwrap_or(key.default) != value);
             is_followed(topic, config) && (topic.given.contains(config) || is_other_default)
         });
         if !self.0.contains_key(&wanted) {
@@ -58,13 +59,15 @@ async fn refusals(target: &Cluster, mut configs: Given) -> Result<Given> {
 /// Throttles name the source's brokers. And a copy may be tiered though its source is not.
 fn is_followed(source: &Topic, config: &str) -> bool {
     let is_tiered = source.configs.get("remote.storage.enable").is_some_and(|it| it == "true");
-    !config.ends_with(".throttled.replicas") && (is_tiered || !config.starts_with("remote.") && !config.starts_with("local."))
+    !config.ends_with(".throttled.replicas")
+        && (is_tiered || !config.starts_with("remote.") && !config.starts_with("local."))
 }
 
 /// `None` restores the default.
 pub fn changes(source: &Topic, wanted: &Given, copy: &Topic) -> Vec<(String, Option<String>)> {
     let is_set = |config: &String, value: &String| {
-        copy.given.contains(config) && copy.configs.get(config) == Some(&shoal_metadata::tidy_config_value(value))
+        copy.given.contains(config)
+            && copy.configs.get(config) == Some(&shoal_metadata::tidy_config_value(value))
     };
     let set = wanted.iter().filter(|(config, value)| !is_set(config, value));
     let is_outdated = |config: &&String| {

@@ -139,9 +139,12 @@ impl Planner {
                             let change = MirrorChange::Follow { topic: copy.id, source_epoch, partitions };
                             plan.topic_steps.push((name.clone(), TopicStep::Mirror(change)));
                         }
-                        let wanted = self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
+                        let wanted =
+                            self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
                         let changes = configs::changes(topic, &wanted, present);
-                        plan.topic_steps.extend((!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))));
+                        plan.topic_steps.extend(
+                            (!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))),
+                        );
                     }
                     plan.preview.promoted_topics += usize::from(copy.mirror.is_promoted);
                     plan.copies.insert(name.clone(), (topic.clone(), copy));
@@ -152,32 +155,53 @@ impl Planner {
                 None if present.is_some() => Some("exists here already, and is no copy"),
                 None => {
                     let config = self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
-                    let copies = self.options.copies.or((topic.copies <= target.brokers).then_some(topic.copies as u16));
+                    let copies = self
+                        .options
+                        .copies
+                        .or((topic.copies <= target.brokers).then_some(topic.copies as u16));
                     if copies.is_none() {
                         let brokers = count(target.brokers, "broker");
-                        plan.note(format!("topic {name}"), format!("fewer copies, since this cluster has {brokers}"));
+                        plan.note(
+                            format!("topic {name}"),
+                            format!("fewer copies, since this cluster has {brokers}"),
+                        );
                     }
                     let (name, source) = (name.clone(), source.source_of(topic));
-                    let change = MirrorChange::Create { name: name.clone(), source, source_epoch, partitions, copies, config };
+                    let change = MirrorChange::Create {
+                        name: name.clone(),
+                        source,
+                        source_epoch,
+                        partitions,
+                        copies,
+                        config,
+                    };
                     plan.topic_steps.push((name, TopicStep::Mirror(change)));
                     plan.preview.new_topics += 1;
                     None
                 }
             };
-            let advised = |obstacle| format!("topic {name} {obstacle}: delete it here, or add --exclude {name}");
+            let advised =
+                |obstacle| format!("topic {name} {obstacle}: delete it here, or add --exclude {name}");
             plan.preview.obstacles.extend(obstacle.map(advised));
             plan.preview.topics += 1;
             plan.preview.partitions += partitions as usize;
         }
-        for orphan in mirrors.values().filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted) {
-            plan.note(format!("topic {}", orphan.name), "gone from the source, and kept here until it is deleted");
+        for orphan in mirrors
+            .values()
+            .filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted)
+        {
+            plan.note(
+                format!("topic {}", orphan.name),
+                "gone from the source, and kept here until it is deleted",
+            );
         }
         if let Some((theirs, ours)) = source.access.as_ref().zip(target.access.as_ref()) {
             access::plan(&self.last_access, theirs, ours, &mut plan);
         }
         let differences = plan.differences.iter();
-        plan.preview.differences =
-            differences.map(|(what, subjects)| format!("{}: {what}", first_and_count(&subjects[0], subjects.len()))).collect();
+        plan.preview.differences = differences
+            .map(|(what, subjects)| format!("{}: {what}", first_and_count(&subjects[0], subjects.len())))
+            .collect();
         Ok(plan)
     }
 
@@ -205,10 +229,13 @@ impl Planner {
         let take = async |(name, step): (String, TopicStep)| {
             let outcome = match step {
                 TopicStep::Mirror(change) => target.change_mirror(change).await,
-                TopicStep::Configure(changes) => target.client.change_settings(Scope::Topic(&name), &changes).await,
+                TopicStep::Configure(changes) => {
+                    target.client.change_settings(Scope::Topic(&name), &changes).await
+                }
             };
             // An earlier attempt has made it, or somebody else has. The next plan tells which.
-            let outcome = outcome.or_else(|it| if it.code() == Some(TopicAlreadyExists) { Ok(()) } else { Err(it) });
+            let outcome =
+                outcome.or_else(|it| if it.code() == Some(TopicAlreadyExists) { Ok(()) } else { Err(it) });
             target.needed(&format!("copy the topic {name}"), outcome)
         };
         if plan.topic_steps.is_empty() {
@@ -216,7 +243,9 @@ impl Planner {
         }
         let outcomes = crate::at_once(plan.topic_steps, take).await;
         let mut plan = self.plan(source).await?;
-        plan.preview.obstacles.extend(outcomes.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
+        plan.preview
+            .obstacles
+            .extend(outcomes.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         Ok(plan)
     }
 }

@@ -38,7 +38,8 @@ impl Mirror {
         let mut verdict = Verdict { topics: plan.copies.len(), partitions: keys.len(), ..Verdict::default() };
         // A partition that the copy lacks is among what is pending.
         let ours = self.target.catalog(&self.planner.options.selection, false).await?;
-        let has_copy = |key: &&Key| ours.topics.get(&key.topic.text).is_some_and(|it| key.index < it.partitions);
+        let has_copy =
+            |key: &&Key| ours.topics.get(&key.topic.text).is_some_and(|it| key.index < it.partitions);
         let keys = Vec::from_iter(keys.iter().filter(has_copy).cloned());
 
         let (wanted, mut best, mut since) = (self.source.ends(&keys).await?, 0, Instant::now());
@@ -59,7 +60,8 @@ impl Mirror {
         let Verdict { records, differences, .. } = self.compare(&plan, &keys).await?;
         let (commits, of_commits) = self.compare_commits(&plan, &groups).await?;
         (verdict.records, verdict.commits) = (records, commits);
-        verdict.differences = [plan.preview.obstacles.clone(), plan.pending(), differences, behind, of_commits].concat();
+        verdict.differences =
+            [plan.preview.obstacles.clone(), plan.pending(), differences, behind, of_commits].concat();
         verdict.expected = plan.preview.differences;
         Ok(verdict)
     }
@@ -69,7 +71,8 @@ impl Mirror {
         let sides = [self.source.clone(), self.target.clone()];
         let compare = |key: &Key| {
             let (topic, copy) = &plan.copies[&key.topic.text];
-            let rules = partition::Rules { is_compacted: topic.is_compacted(), is_promoted: copy.mirror.is_promoted };
+            let rules =
+                partition::Rules { is_compacted: topic.is_compacted(), is_promoted: copy.mirror.is_promoted };
             let (sides, key) = (sides.clone(), key.clone());
             async move { tokio::spawn(partition::compare(sides, key, rules)).await.expect("no task panics") }
         };
@@ -77,7 +80,9 @@ impl Mirror {
         for (key, compared) in keys.iter().zip(crate::at_once(keys, compare).await) {
             let compared = compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
             verdict.records += compared.records;
-            verdict.differences.extend(compared.difference.map(|difference| format!("in {key}, {difference}")));
+            verdict
+                .differences
+                .extend(compared.difference.map(|difference| format!("in {key}, {difference}")));
         }
         Ok(verdict)
     }
@@ -89,12 +94,18 @@ impl Mirror {
             let (ours, after) = (self.target.groups().await?, self.source.groups().await?);
             let (mut count, mut differences) = (0, Vec::new());
             for (name, group) in before {
-                for (topic, index, first) in group.all().filter(|(topic, ..)| plan.copies.contains_key(*topic)) {
-                    let [ours, last] = [&ours, &after].map(|groups| groups.get(name).and_then(|it| it.get(topic, index)));
-                    let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else { continue };
+                for (topic, index, first) in
+                    group.all().filter(|(topic, ..)| plan.copies.contains_key(*topic))
+                {
+                    let [ours, last] =
+                        [&ours, &after].map(|groups| groups.get(name).and_then(|it| it.get(topic, index)));
+                    let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else {
+                        continue;
+                    };
                     let is_right = ours.is_some_and(|ours| match first == last {
                         true => (ours.offset, &ours.note) == (last.offset, &last.note),
-                        false => (first.offset.min(last.offset)..=first.offset.max(last.offset)).contains(&ours.offset),
+                        false => (first.offset.min(last.offset)..=first.offset.max(last.offset))
+                            .contains(&ours.offset),
                     });
                     count += 1;
                     differences.extend((!is_right).then(|| {

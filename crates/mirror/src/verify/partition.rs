@@ -59,12 +59,16 @@ pub async fn compare(sides: [Arc<Cluster>; 2], key: Key, rules: Rules) -> Outcom
     // The copy is asked first, since it follows the source.
     let (ours, theirs) = (extent(&sides[1], &key).await?, extent(&sides[0], &key).await?);
     if !rules.is_promoted && (ours.start > theirs.start || ours.end > theirs.end) {
-        let words = format!("the copy has offsets {} to {}, and the source {} to {}", ours.start, ours.end, theirs.start, theirs.end);
+        let words = format!(
+            "the copy has offsets {} to {}, and the source {} to {}",
+            ours.start, ours.end, theirs.start, theirs.end
+        );
         return Ok(Compared { records: 0, difference: Some(words) });
     }
     let new_pass = |end, only_committed| {
         let offsets = theirs.start.max(ours.start)..end;
-        let readers = sides.clone().map(|side| Reader::new(side, key.clone(), offsets.clone(), only_committed));
+        let readers =
+            sides.clone().map(|side| Reader::new(side, key.clone(), offsets.clone(), only_committed));
         let is_compacted = rules.is_compacted;
         Pass { readers, offsets, is_compacted, records: 0, has_transactions: false, values: HashMap::new() }
     };
@@ -75,7 +79,8 @@ pub async fn compare(sides: [Arc<Cluster>; 2], key: Key, rules: Rules) -> Outcom
         difference = pass.run().await?.map(|words| format!("among the committed records, {words}"));
         // With all that the source has, the copy has the end of every transaction that has ended there.
         if difference.is_none() && ours.end == theirs.end && ours.stable.end < theirs.stable.start {
-            difference = Some(format!("the transaction at offset {} is open only in the copy", ours.stable.end));
+            difference =
+                Some(format!("the transaction at offset {} is open only in the copy", ours.stable.end));
         }
     }
     if difference.is_none() {
@@ -91,7 +96,8 @@ impl Pass {
             let [theirs, ours] = &mut self.readers;
             let next = <[_; 2]>::from(tokio::try_join!(theirs.peek(), ours.peek())?);
             let Some(base) = next.into_iter().flatten().min() else { return Ok(None) };
-            let batches = [0, 1].map(|side| (next[side] == Some(base)).then(|| self.readers[side].take()).flatten());
+            let batches =
+                [0, 1].map(|side| (next[side] == Some(base)).then(|| self.readers[side].take()).flatten());
             self.has_transactions |= batches.iter().flatten().any(|it| it.header().is_transactional());
             let is_marker = batches.iter().flatten().any(|it| it.header().is_control());
             let wanted = self.start()..self.offsets.end;
@@ -107,8 +113,12 @@ impl Pass {
             for (side, print) in (0..2).flat_map(|side| prints[side].iter().map(move |print| (side, print))) {
                 let (other, offset) = (&prints[1 - side], print.offset);
                 match other.binary_search_by_key(&offset, |it| it.offset) {
-                    Ok(at) if other[at].contents != print.contents => return Ok(Some(format!("the records at offset {offset} differ"))),
-                    Err(_) if !self.is_compacted => return Ok(Some(format!("only {} has a record at offset {offset}", SIDES[side]))),
+                    Ok(at) if other[at].contents != print.contents => {
+                        return Ok(Some(format!("the records at offset {offset} differ")));
+                    }
+                    Err(_) if !self.is_compacted => {
+                        return Ok(Some(format!("only {} has a record at offset {offset}", SIDES[side])));
+                    }
                     twin => self.records += u64::from(twin.is_ok() && side == 0 && !is_marker),
                 }
                 if let Some(key) = print.key.filter(|_| self.is_compacted && !is_marker) {
@@ -128,7 +138,8 @@ impl Pass {
 
     async fn differing_value(&mut self, sides: &[Arc<Cluster>; 2], key: &Key) -> Outcome<Option<String>> {
         let (start, values) = (self.start(), &mut self.values);
-        values.retain(|_, value| value[0] != value[1] && value.iter().flatten().any(|&offset| offset >= start));
+        values
+            .retain(|_, value| value[0] != value[1] && value.iter().flatten().any(|&offset| offset >= start));
         // A side may have removed a value for a record that it has taken since the comparison began.
         for side in sides {
             let end = if values.is_empty() { break } else { extent(side, key).await?.stable.end };
@@ -138,8 +149,12 @@ impl Pass {
                 later.into_iter().filter_map(|print| print.key).for_each(|key| _ = values.remove(&key));
             }
         }
-        let latest = values.values().filter_map(|value| Some((value[0].max(value[1])?, usize::from(value[1] > value[0]))));
-        Ok(latest.min().map(|(offset, side)| format!("the record at offset {offset} is its key's last value only in {}", SIDES[side])))
+        let latest = values
+            .values()
+            .filter_map(|value| Some((value[0].max(value[1])?, usize::from(value[1] > value[0]))));
+        Ok(latest.min().map(|(offset, side)| {
+            format!("the record at offset {offset} is its key's last value only in {}", SIDES[side])
+        }))
     }
 }
 
@@ -160,10 +175,12 @@ async fn extent(cluster: &Cluster, key: &Key) -> Outcome<Extent> {
 
 fn prints(batch: Option<&Batch>, wanted: &Range<Offset>) -> Outcome<Vec<Print>> {
     let Some(batch) = batch else { return Ok(Vec::new()) };
-    let unreadable = |error| format!("the batch at {} cannot be opened: {error}", batch.header().base_offset());
+    let unreadable =
+        |error| format!("the batch at {} cannot be opened: {error}", batch.header().base_offset());
     let (mut records, mut prints) = (Records::of(batch).map_err(unreadable)?, Vec::new());
     while let Some(record) = records.next_record().map_err(unreadable)? {
-        let (time, headers) = (record.timestamp.to_be_bytes(), record.headers().flat_map(|(name, value)| [Some(name), value]));
+        let (time, headers) =
+            (record.timestamp.to_be_bytes(), record.headers().flat_map(|(name, value)| [Some(name), value]));
         prints.extend(wanted.contains(&record.offset).then(|| Print {
             offset: record.offset,
             contents: hash([Some(&time[..]), record.key, record.value].into_iter().chain(headers)),
@@ -177,7 +194,9 @@ fn prints(batch: Option<&Batch>, wanted: &Range<Offset>) -> Outcome<Vec<Print>> 
 fn hash<'a>(fields: impl IntoIterator<Item = Option<&'a [u8]>>) -> Hash {
     let mut hasher = blake3::Hasher::new();
     for field in fields {
-        hasher.update(&field.map_or(-1, |bytes| bytes.len() as i32).to_be_bytes()).update(field.unwrap_or_default());
+        hasher
+            .update(&field.map_or(-1, |bytes| bytes.len() as i32).to_be_bytes())
+            .update(field.unwrap_or_default());
     }
     *hasher.finalize().as_bytes().first_chunk().expect("a hash is longer")
 }

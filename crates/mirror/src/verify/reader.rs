@@ -31,9 +31,23 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(cluster: Arc<Cluster>, key: Key, Range { start, end }: Range<Offset>, only_committed: bool) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        key: Key,
+        Range { start, end }: Range<Offset>,
+        only_committed: bool,
+    ) -> Self {
         let (unread, aborted, aborting) = Default::default();
-        Self { cluster, cursor: Cursor { key, offset: start, epoch: -1 }, only_committed, end, unread, aborted, aborting, start }
+        Self {
+            cluster,
+            cursor: Cursor { key, offset: start, epoch: -1 },
+            only_committed,
+            end,
+            unread,
+            aborted,
+            aborting,
+            start,
+        }
     }
 
     /// Where the next batch begins, if there is one.
@@ -44,13 +58,15 @@ impl Reader {
             let trouble = match self.cluster.read(slice::from_ref(&self.cursor), limits).await.remove(0) {
                 Ok(mut fetched) => {
                     fetched.aborted.sort_by_key(|&(_, first)| !first);
-                    (self.unread, self.aborted, self.aborting) = (fetched.batches, fetched.aborted, BTreeSet::new());
+                    (self.unread, self.aborted, self.aborting) =
+                        (fetched.batches, fetched.aborted, BTreeSet::new());
                     self.cursor.offset = self.unread.end().unwrap_or(self.cursor.offset);
                     format!("{} gives no record at {}", self.cluster.role(), self.cursor.offset)
                 }
                 Err(words) => {
                     sleep(BACKOFF).await;
-                    if let Ok(located) = self.cluster.locate(slice::from_ref(&self.cursor.key)).await.remove(0)
+                    if let Ok(located) =
+                        self.cluster.locate(slice::from_ref(&self.cursor.key)).await.remove(0)
                         && located.bounds.start > self.cursor.offset
                     {
                         (self.start, self.cursor.offset) = (located.bounds.start, located.bounds.start);
@@ -73,7 +89,9 @@ impl Reader {
         while let Some((producer, _)) = self.aborted.pop_if(|(_, first)| *first < header.end_offset()) {
             self.aborting.insert(producer);
         }
-        let Some(producer) = header.transactional_producer().filter(|_| self.only_committed) else { return Some(batch) };
+        let Some(producer) = header.transactional_producer().filter(|_| self.only_committed) else {
+            return Some(batch);
+        };
         if header.is_control() {
             self.aborting.remove(&producer.id);
         }

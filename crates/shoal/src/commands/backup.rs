@@ -72,10 +72,13 @@ pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: Ba
     }
     connect.run_in_parallel(async |client| {
         let (source, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
-        let summary = store.back_up(source, &scope.options(None), full, |news: News| meter.tell(&news)).await?;
+        let summary =
+            store.back_up(source, &scope.options(None), full, |news: News| meter.tell(&news)).await?;
         meter.end(&summary, |it| format!("Backup {} holds {}.", it.name, contents(it)))?;
         match keep {
-            Some(keep) => format.done(format!("Deleted {}.", count(store.prune(keep.get()).await?, "older backup"))),
+            Some(keep) => {
+                format.done(format!("Deleted {}.", count(store.prune(keep.get()).await?, "older backup")))
+            }
             None => Ok(()),
         }
     })

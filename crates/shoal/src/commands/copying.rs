@@ -44,7 +44,16 @@ pub struct Copies {
 }
 
 pub fn preview(preview: &Preview) -> String {
-    let Preview { topics, partitions, new_topics, promoted_topics, new_acls, new_users, differences, obstacles } = preview;
+    let Preview {
+        topics,
+        partitions,
+        new_topics,
+        promoted_topics,
+        new_acls,
+        new_users,
+        differences,
+        obstacles,
+    } = preview;
     let mut lines = vec![format!(
         "{} with {}: {} new here, {} promoted. To add: {} and {}.",
         count(*topics, "topic"),
@@ -91,7 +100,11 @@ impl Meter {
                 if !self.bar.is_hidden() && !self.format.json {
                     return self.bar.set_message(words);
                 }
-                if self.last_line.as_ref().is_some_and(|(at, last)| at.elapsed() < BETWEEN_LINES || *last == words) {
+                if self
+                    .last_line
+                    .as_ref()
+                    .is_some_and(|(at, last)| at.elapsed() < BETWEEN_LINES || *last == words)
+                {
                     return;
                 }
                 self.last_line.insert((Instant::now(), words)).1.clone()

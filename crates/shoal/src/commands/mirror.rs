@@ -83,7 +83,13 @@ struct Source {
     #[arg(long, global = true, env = "SHOAL_FROM_CLIENT_CERT", value_name = "FILE")]
     from_client_cert: Option<PathBuf>,
     /// Its key, if that is not in the same file
-    #[arg(long, global = true, env = "SHOAL_FROM_CLIENT_KEY", value_name = "FILE", requires = "from_client_cert")]
+    #[arg(
+        long,
+        global = true,
+        env = "SHOAL_FROM_CLIENT_KEY",
+        value_name = "FILE",
+        requires = "from_client_cert"
+    )]
     from_client_key: Option<PathBuf>,
     /// Log in as this user, with the password in SHOAL_FROM_PASSWORD
     #[arg(long, global = true, env = "SHOAL_FROM_USER", value_name = "NAME")]
@@ -109,8 +115,11 @@ impl Source {
             password_variable: "SHOAL_FROM_PASSWORD",
             tls_flag: "--from-tls",
         })?;
-        let reached = connect::reach(&config).await.map_err(|(address, error)| anyhow::anyhow!("{address}: {error}"));
-        reached.context("cannot reach the source; check --from, and whether it needs --from-tls or --from-user")?;
+        let reached =
+            connect::reach(&config).await.map_err(|(address, error)| anyhow::anyhow!("{address}: {error}"));
+        reached.context(
+            "cannot reach the source; check --from, and whether it needs --from-tls or --from-user",
+        )?;
         Ok(Cluster::source(config))
     }
 }

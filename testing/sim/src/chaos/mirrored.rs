@@ -61,7 +61,8 @@ pub async fn story(sim: Sim) {
     sim.grow_disks();
     sim.heal();
     sim.spawn(async |sim| super::lift_quotas(&sim).await);
-    sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish()).await;
+    sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
+        .await;
     sim.expect(TIME_TO_REPAIR, "the topic is promoted", || story.mirror(&sim).is_promoted).await;
     tasks.into_iter().chain([promotion]).for_each(|task| sim.cancel(task));
     load.disperse().await;
@@ -77,10 +78,15 @@ fn draw_log(dice: &mut Dice, unix_ms: i64) -> Vec<Batch> {
         let (id, count) = (dice.between(0, 3) as usize, dice.scale(1, 5) as i32);
         let mut batch = if id < 2 && dice.chance(0.3) {
             let producer = ProducerEpoch { id: id as i64, epoch: 0 };
-            marker_batch(Marker { producer, number: 0, commits: dice.chance(0.6), coordinator_epoch: 3 }, unix_ms)
+            marker_batch(
+                Marker { producer, number: 0, commits: dice.chance(0.6), coordinator_epoch: 3 },
+                unix_ms,
+            )
         } else {
             let (mut builder, first) = (BatchBuilder::default(), sequences[id]);
-            (0..count).for_each(|_| builder.push(unix_ms, Some(b"k"), Some(&vec![b'v'; dice.scale(1, 300) as usize])));
+            (0..count).for_each(|_| {
+                builder.push(unix_ms, Some(b"k"), Some(&vec![b'v'; dice.scale(1, 300) as usize]))
+            });
             sequences[id] += count;
             let sequence = Sequence { producer: id as i64, epoch: 0, first, last: first + count - 1 };
             builder.finish(Codec::None, (id < 3).then_some(sequence))
@@ -101,25 +107,46 @@ impl Story {
     }
 
     async fn create(&self, sim: &Sim, copies: u16) {
-        let config = [("retention.ms", "-1"), ("segment.bytes", "4096")].map(|(name, value)| (name.into(), value.into()));
+        let config = [("retention.ms", "-1"), ("segment.bytes", "4096")]
+            .map(|(name, value)| (name.into(), value.into()));
         while sim.id_of_topic(TOPIC).is_none() {
             let (name, source, source_epoch) = (TOPIC.into(), "elsewhere".into(), self.source_epoch.get());
             let config = config.clone().into();
-            _ = sim.change_mirror(MirrorChange::Create { name, source, source_epoch, partitions: 1, copies: Some(copies), config }).await;
+            _ = sim
+                .change_mirror(MirrorChange::Create {
+                    name,
+                    source,
+                    source_epoch,
+                    partitions: 1,
+                    copies: Some(copies),
+                    config,
+                })
+                .await;
             sim.sleep(ms(50)).await;
         }
     }
 
     async fn follow_and_promote(&self, sim: &Sim) {
-        let (dice, topic) = (&mut sim.dice(), sim.image().topic_named(TOPIC).expect("it has been created").uuid);
+        let (dice, topic) =
+            (&mut sim.dice(), sim.image().topic_named(TOPIC).expect("it has been created").uuid);
         sim.sleep(dice.up_to(secs(5))).await;
         if dice.chance(0.5) {
             self.source_epoch.set(self.mirror(sim).first_epoch);
-            _ = sim.change_mirror(MirrorChange::Follow { topic, source_epoch: self.source_epoch.get(), partitions: 2 }).await;
+            _ = sim
+                .change_mirror(MirrorChange::Follow {
+                    topic,
+                    source_epoch: self.source_epoch.get(),
+                    partitions: 2,
+                })
+                .await;
         }
         sim.sleep(dice.up_to(secs(8))).await;
         self.is_promotion_asked.set(true);
-        while sim.change_mirror(MirrorChange::Promote { topic, source_epoch: self.source_epoch.get() }).await.is_err() {
+        while sim
+            .change_mirror(MirrorChange::Promote { topic, source_epoch: self.source_epoch.get() })
+            .await
+            .is_err()
+        {
             sim.sleep(ms(100)).await;
         }
     }
@@ -167,7 +194,10 @@ impl Story {
             match read {
                 Ok(batches) => _ = self.check(from, &batches),
                 Err(Trouble::Refused(OffsetOutOfRange)) if !self.is_promotion_asked.get() => {
-                    broken!(Offsets, "a consumer at {from} of a mirrored topic is told that it is out of range")
+                    broken!(
+                        Offsets,
+                        "a consumer at {from} of a mirrored topic is told that it is out of range"
+                    )
                 }
                 Err(_) => route.failed(None),
             }
@@ -181,9 +211,15 @@ impl Story {
             let mut builder = BatchBuilder::default();
             builder.push(sim.world().unix_ms(), None, Some(OWN_VALUE));
             let connection = route.connection().await;
-            connection.send_batches(&self.partition, None, &[builder.finish(Codec::None, None).place(0, LeaderEpoch(0))]);
+            connection.send_batches(
+                &self.partition,
+                None,
+                &[builder.finish(Codec::None, None).place(0, LeaderEpoch(0))],
+            );
             match connection.await_written(secs(2)).await {
-                Ok(()) if !self.is_promotion_asked.get() => broken!(Offsets, "a mirrored topic has taken a producer's write"),
+                Ok(()) if !self.is_promotion_asked.get() => {
+                    broken!(Offsets, "a mirrored topic has taken a producer's write")
+                }
                 Ok(()) => route.worked(),
                 Err(_) => route.failed(None),
             }
@@ -193,17 +229,24 @@ impl Story {
     /// The batches were read from this offset on. Gives where the last of the source's among them ends.
     fn check(&self, from: Offset, batches: &[Batch]) -> Option<Offset> {
         // The source's markers have another epoch than those that end what it left open.
-        let is_own = |it: &Batch| it.ends_with(&[OWN_VALUE, &[0]].concat()) || marker_of(it).is_some_and(|it| it.coordinator_epoch != 3);
+        let is_own = |it: &Batch| {
+            it.ends_with(&[OWN_VALUE, &[0]].concat())
+                || marker_of(it).is_some_and(|it| it.coordinator_epoch != 3)
+        };
         let (copied, own) = batches.split_at(batches.iter().position(is_own).unwrap_or(batches.len()));
         if !own.iter().all(is_own) || !own.is_empty() && !self.is_promotion_asked.get() {
             broken!(Offsets, "the copy has the source's batches after others, from {from} on");
         }
-        let mut expected = self.source[self.source.partition_point(|it| it.header().end_offset() <= from)..].iter();
+        let mut expected =
+            self.source[self.source.partition_point(|it| it.header().end_offset() <= from)..].iter();
         for batch in copied {
             let base = batch.header().base_offset();
             // A consumer is not sent an emptied batch if another follows.
-            let original = expected.find(|it| it.header().record_count() > 0 || it.header().base_offset() >= base);
-            if original.is_none_or(|it| it.header().base_offset() != base || it[CHECKSUM..] != batch[CHECKSUM..]) {
+            let original =
+                expected.find(|it| it.header().record_count() > 0 || it.header().base_offset() >= base);
+            if original
+                .is_none_or(|it| it.header().base_offset() != base || it[CHECKSUM..] != batch[CHECKSUM..])
+            {
                 broken!(Offsets, "the copy's batch at {base} is not the source's next, from {from} on");
             }
         }
@@ -215,7 +258,8 @@ impl Story {
         let (end, of_source) = loop {
             sim.sleep(ms(200)).await;
             let connection = route.connection().await;
-            let (end, stable) = (connection.end_of(partition, false).await, connection.end_of(partition, true).await);
+            let (end, stable) =
+                (connection.end_of(partition, false).await, connection.end_of(partition, true).await);
             match (end, connection.end_of_epoch(partition, self.source_epoch.get()).await) {
                 (Ok(end), Ok(of_source)) if stable == Ok(end) => break (end, of_source),
                 _ => route.failed(None),
@@ -230,10 +274,18 @@ impl Story {
             batches.retain(|batch| batch.header().end_offset() <= end);
             let copied = self.check(0, &batches).unwrap_or(0);
             if copied < self.acknowledged.get() {
-                broken!(Durability, "broker {broker} has the source's log up to {copied}, and not {}", self.acknowledged.get());
+                broken!(
+                    Durability,
+                    "broker {broker} has the source's log up to {copied}, and not {}",
+                    self.acknowledged.get()
+                );
             }
             if of_source != copied || state.epoch <= self.source_epoch.get() {
-                broken!(Offsets, "the source's epochs are said to end at {of_source}, and not {copied}, in {}", state.epoch);
+                broken!(
+                    Offsets,
+                    "the source's epochs are said to end at {of_source}, and not {copied}, in {}",
+                    state.epoch
+                );
             }
             mark!("mirror: a promotion leaves some of the source's log uncopied", if self.source.last().is_some_and(|it| copied < it.header().end_offset()));
             mark!("mirror: a transaction that was open at a promotion is aborted", if batches.iter().any(|it| it.header().is_control() && it.header().base_offset() >= copied));

@@ -2,7 +2,9 @@
 
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
+use kafka_protocol::messages::offset_for_leader_epoch_request::{
+    OffsetForLeaderPartition, OffsetForLeaderTopic,
+};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
     EnvelopeRequest, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, ProduceRequest,
@@ -29,42 +31,70 @@ impl Connection {
     /// With `log_end` it is a mirror's write, and otherwise a producer's.
     pub fn send_batches(&mut self, partition: &TopicPartition, log_end: Option<Offset>, batches: &[Batch]) {
         let records = Vec::from_iter(batches.iter().map(|batch| &batch[..])).concat();
-        let mut data = PartitionProduceData::default().with_index(partition.index).with_records(Some(records.into()));
+        let mut data =
+            PartitionProduceData::default().with_index(partition.index).with_records(Some(records.into()));
         data.unknown_tagged_fields.extend(log_end.map(|end| (MIRROR_TAG, end.to_be_bytes().to_vec().into())));
-        let topic = TopicProduceData::default().with_name(partition.topic_name()).with_partition_data(vec![data]);
-        self.send(&ProduceRequest::default().with_acks(-1).with_timeout_ms(2000).with_topic_data(vec![topic]), 11);
+        let topic =
+            TopicProduceData::default().with_name(partition.topic_name()).with_partition_data(vec![data]);
+        self.send(
+            &ProduceRequest::default().with_acks(-1).with_timeout_ms(2000).with_topic_data(vec![topic]),
+            11,
+        );
     }
 
     pub async fn await_written(&mut self, timeout: std::time::Duration) -> Result<(), Trouble> {
         outcome(self.receive::<ProduceRequest>(timeout).await?.responses[0].partition_responses[0].error_code)
     }
 
-    pub async fn end_of(&mut self, partition: &TopicPartition, only_committed: bool) -> Result<Offset, Trouble> {
+    pub async fn end_of(
+        &mut self,
+        partition: &TopicPartition,
+        only_committed: bool,
+    ) -> Result<Offset, Trouble> {
         let wanted = ListOffsetsPartition::default().with_partition_index(partition.index).with_timestamp(-1);
-        let topic = ListOffsetsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
-        let request = ListOffsetsRequest::default().with_isolation_level(only_committed.into()).with_topics(vec![topic]);
+        let topic =
+            ListOffsetsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
+        let request = ListOffsetsRequest::default()
+            .with_isolation_level(only_committed.into())
+            .with_topics(vec![topic]);
         let found = self.call(&request, 6, secs(2)).await?.topics.remove(0).partitions.remove(0);
         outcome(found.error_code).map(|()| found.offset)
     }
 
-    pub async fn end_of_epoch(&mut self, partition: &TopicPartition, epoch: LeaderEpoch) -> Result<Offset, Trouble> {
-        let wanted = OffsetForLeaderPartition::default().with_partition(partition.index).with_leader_epoch(epoch.0);
-        let topic = OffsetForLeaderTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
+    pub async fn end_of_epoch(
+        &mut self,
+        partition: &TopicPartition,
+        epoch: LeaderEpoch,
+    ) -> Result<Offset, Trouble> {
+        let wanted =
+            OffsetForLeaderPartition::default().with_partition(partition.index).with_leader_epoch(epoch.0);
+        let topic =
+            OffsetForLeaderTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
         let request = OffsetForLeaderEpochRequest::default().with_topics(vec![topic]);
         let found = self.call(&request, 4, secs(2)).await?.topics.remove(0).partitions.remove(0);
         outcome(found.error_code).map(|()| found.end_offset)
     }
 
-    pub async fn batches_at(&mut self, partition: &TopicPartition, offset: Offset) -> Result<Vec<Batch>, Trouble> {
+    pub async fn batches_at(
+        &mut self,
+        partition: &TopicPartition,
+        offset: Offset,
+    ) -> Result<Vec<Batch>, Trouble> {
         let wanted = FetchPartition::default().with_partition(partition.index).with_fetch_offset(offset);
         let topic = FetchTopic::default().with_topic(partition.topic_name());
         let topic = topic.with_partitions(vec![wanted.with_partition_max_bytes(8 << 10)]);
-        let request = FetchRequest::default().with_max_wait_ms(300).with_min_bytes(1).with_topics(vec![topic]);
+        let request =
+            FetchRequest::default().with_max_wait_ms(300).with_min_bytes(1).with_topics(vec![topic]);
         let response = self.call(&request, 12, secs(2)).await?;
         outcome(response.error_code)?;
-        let Some(data) = response.responses.into_iter().flat_map(|it| it.partitions).next() else { return Ok(Vec::new()) };
+        let Some(data) = response.responses.into_iter().flat_map(|it| it.partitions).next() else {
+            return Ok(Vec::new());
+        };
         outcome(data.error_code)?;
         let mut bytes = data.records.unwrap_or_default();
-        Ok(std::iter::from_fn(|| (!bytes.is_empty()).then(|| Batch::split_from(&mut bytes).expect("it is whole"))).collect())
+        Ok(std::iter::from_fn(|| {
+            (!bytes.is_empty()).then(|| Batch::split_from(&mut bytes).expect("it is whole"))
+        })
+        .collect())
     }
 }

@@ -61,7 +61,9 @@ impl Kafka {
     pub fn restart(&mut self, folder: &Folder) {
         self.process = None;
         let mut broker = java("java-tools");
-        broker.args(["-Dorg.slf4j.simpleLogger.log.kafka.server=info", "kafka.Kafka"]).arg(folder.join("kafka.properties"));
+        broker
+            .args(["-Dorg.slf4j.simpleLogger.log.kafka.server=info", "kafka.Kafka"])
+            .arg(folder.join("kafka.properties"));
         _ = fs::remove_file(folder.join("kafka.log"));
         self.process.insert(folder.start("kafka", &mut broker)).prints("Kafka Server started");
     }

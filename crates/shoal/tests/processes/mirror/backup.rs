@@ -27,14 +27,21 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let keys = Vec::from_iter(s3.variables().iter().map(|(name, value)| format!("{name}={value}"))).join(" ");
     let site = || {
         let cluster = Cluster::locked(3, Folder::new(), with_logins(Locks::default()));
-        let exports = format!("export {keys} SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD} SHOAL_BOOTSTRAP={}", cluster.bootstrap());
+        let exports = format!(
+            "export {keys} SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD} SHOAL_BOOTSTRAP={}",
+            cluster.bootstrap()
+        );
         (cluster, Terminal::new(exports))
     };
     let mut guide = Guide::read("docs/backup.md", &[("s3://backups/production", S3::URL)]);
     let (mut cluster, terminal) = site();
-    folder.start("seed", &mut Application::command(&cluster.bootstrap(), ("admin", PASSWORD), "seed")).succeeds();
+    folder
+        .start("seed", &mut Application::command(&cluster.bootstrap(), ("admin", PASSWORD), "seed"))
+        .succeeds();
     // Markers are purged as soon as they may be.
-    terminal.run("shoal quota set --for-client batch --produce 1MB\nshoal topic set balances delete.retention.ms=100");
+    terminal.run(
+        "shoal quota set --for-client batch --produce 1MB\nshoal topic set balances delete.retention.ms=100",
+    );
     let mut producer = Application::start(&folder, "produce", &cluster.bootstrap());
     let mut consumer = Application::start(&folder, "consume", &cluster.bootstrap());
     consumer.await_more("read", 1000);
@@ -44,7 +51,9 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     producer.await_more("wrote", 500);
     s3.set_weather(Weather::Delay(Duration::from_millis(200)));
     let mut interrupted = terminal.start(&back_up);
-    eventually("an object", || fs::read_dir(s3.folder().join("records")).unwrap().count() > 1 || interrupted.exit_status().is_some());
+    eventually("an object", || {
+        fs::read_dir(s3.folder().join("records")).unwrap().count() > 1 || interrupted.exit_status().is_some()
+    });
     drop(interrupted);
     s3.set_weather(Weather::Delay(Duration::ZERO));
     consumer.stop();
@@ -73,10 +82,18 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let mut restoring = terminal.start(&restore);
     cluster.kill(&[2]);
     let told = restoring.succeeds();
-    let rows = told.lines().skip_while(|line| !line.starts_with("TOPIC")).skip(1).map(|row| Vec::from_iter(row.split_whitespace()));
-    let ends = Ends::from_iter(rows.map(|row| ((row[0].to_owned(), row[1].to_owned()), row[3].parse().unwrap())));
+    let rows = told
+        .lines()
+        .skip_while(|line| !line.starts_with("TOPIC"))
+        .skip(1)
+        .map(|row| Vec::from_iter(row.split_whitespace()));
+    let ends =
+        Ends::from_iter(rows.map(|row| ((row[0].to_owned(), row[1].to_owned()), row[3].parse().unwrap())));
     assert_eq!((ends.len(), ends[&("emptied".into(), "0".into())]), (14, 1000));
-    assert!(acknowledged.iter().all(|record| is_before(&ends, record)), "the backup lacks an acknowledged write");
+    assert!(
+        acknowledged.iter().all(|record| is_before(&ends, record)),
+        "the backup lacks an acknowledged write"
+    );
     assert_eq!(terminal.run(look), before);
 
     // The group goes on from its commits, with its own password. Only a transaction that was open at an end may be missing.
@@ -84,16 +101,22 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let mut new_consumer = Application::start(&folder, "consume-again", &cluster.bootstrap());
     new_producer.stop();
     let new = new_producer.told("wrote");
-    eventually("the group's last record", || new.iter().all(|record| new_consumer.told("read").contains(record)));
+    eventually("the group's last record", || {
+        new.iter().all(|record| new_consumer.told("read").contains(record))
+    });
     new_consumer.stop();
     let read = [consumer.told("read"), new_consumer.told("read")].concat();
-    let (mut kept, later): (Vec<_>, Vec<_>) = producer.told("wrote").into_iter().partition(|it| is_before(&ends, it));
+    let (mut kept, later): (Vec<_>, Vec<_>) =
+        producer.told("wrote").into_iter().partition(|it| is_before(&ends, it));
     assert!(!later.is_empty(), "the load did not outlast the backup");
     let of_partition = |record: &str| record.rsplitn(3, ' ').last().unwrap().to_owned();
     let marker_after = |record: &String| {
         // The 20 payments of a transaction lie within 40 values.
         let transaction = |it: &String| it.rsplit('-').next().unwrap().parse::<u64>().unwrap() / 40;
-        let offsets = kept.iter().chain(&later).filter(|it| of_partition(it) == of_partition(record) && transaction(it) == transaction(record));
+        let offsets = kept
+            .iter()
+            .chain(&later)
+            .filter(|it| of_partition(it) == of_partition(record) && transaction(it) == transaction(record));
         let last = offsets.map(|it| it.split(' ').nth(2).unwrap().parse::<i64>().unwrap()).max().unwrap();
         format!("{} {}", of_partition(record), last + 1)
     };
@@ -106,11 +129,14 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
 #[test]
 fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     let cluster = Cluster::of(1);
-    let terminal = Terminal::new(format!("export SHOAL_BOOTSTRAP={} SHOAL_BACKUPS=store", cluster.bootstrap()));
+    let terminal =
+        Terminal::new(format!("export SHOAL_BOOTSTRAP={} SHOAL_BACKUPS=store", cluster.bootstrap()));
     let objects = || terminal.run("find store/records -type f | sort");
     terminal.refuses("shoal restore", "has no backup");
     terminal.refuses("shoal backup --to ftp://host/folder", "an object store is");
-    terminal.run("shoal topic create trips\nshoal topic create fares\nseq 100 | shoal produce trips\nshoal backup");
+    terminal.run(
+        "shoal topic create trips\nshoal topic create fares\nseq 100 | shoal produce trips\nshoal backup",
+    );
     terminal.run("seq 101 200 | shoal produce trips\nshoal group seek dispatch trips 150\nshoal backup");
     terminal.says("seq 201 300 | shoal produce trips\nshoal backup --keep 2", "Deleted 1 older backup");
     assert_eq!(objects().lines().count(), 3);
@@ -127,7 +153,10 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     terminal.run("shoal topic delete trips --yes");
     let second = objects().lines().nth(1).unwrap().to_owned();
     terminal.run(&format!("cp {second} sound\nprintf X | dd of={second} bs=1 seek=5 conv=notrunc"));
-    has(&terminal.start("shoal restore --topics trips").fails(), &format!("{} is damaged", &second["store/".len()..]));
+    has(
+        &terminal.start("shoal restore --topics trips").fails(),
+        &format!("{} is damaged", &second["store/".len()..]),
+    );
     terminal.refuses("echo early | shoal produce trips", "shoal mirror promote");
     terminal.refuses(&format!("rm {second}\nshoal restore --topics trips"), "is missing");
     terminal.run(&format!("cp sound {second}\nshoal restore --topics trips"));

@@ -26,7 +26,9 @@ fn alias(target: Arc<Mutex<String>>) -> String {
     thread::spawn(move || {
         for client in listener.incoming().flatten() {
             let Ok(broker) = TcpStream::connect(&*target.lock().unwrap()) else { continue };
-            for (mut from, mut to) in [(client.try_clone().unwrap(), broker.try_clone().unwrap()), (broker, client)] {
+            for (mut from, mut to) in
+                [(client.try_clone().unwrap(), broker.try_clone().unwrap()), (broker, client)]
+            {
                 thread::spawn(move || _ = (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
             }
         }
@@ -39,12 +41,15 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     let mut cluster = Cluster::locked(3, Folder::new(), with_logins(Locks::default()));
     let (folder, shoal) = (Folder::new(), cluster.bootstrap());
     let mut kafka = Kafka::start_with(&folder, SETTINGS);
-    let replacements = [("shoal-0:9092", &*shoal), ("kafka-0:9092", &kafka.address), ("kafka-password", Kafka::PASSWORD)];
+    let replacements =
+        [("shoal-0:9092", &*shoal), ("kafka-0:9092", &kafka.address), ("kafka-password", Kafka::PASSWORD)];
     let mut guide = Guide::read("docs/coming-from-kafka.md", &replacements);
     let terminal = Terminal::new(guide.next("export"));
     let at_kafka = "SHOAL_BOOTSTRAP=$SHOAL_FROM SHOAL_PASSWORD=$SHOAL_FROM_PASSWORD shoal";
 
-    folder.start("seed", &mut Application::command(&kafka.address, ("admin", Kafka::PASSWORD), "seed")).succeeds();
+    folder
+        .start("seed", &mut Application::command(&kafka.address, ("admin", Kafka::PASSWORD), "seed"))
+        .succeeds();
     terminal.run(&format!("{at_kafka} topic set orders unclean.leader.election.enable=true"));
     let name = Arc::new(Mutex::new(kafka.address.clone()));
     let mut producer = Application::start(&folder, "produce", &kafka.address);
@@ -110,5 +115,8 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     eventually("the group's last record", || read(&new_consumer).len() >= written.len());
     new_consumer.stop();
     assert_same_records(written.clone(), read(&new_consumer));
-    assert_same_records(written.into_iter().filter(|it| it.starts_with("orders ")).collect(), lingerer.told("read"));
+    assert_same_records(
+        written.into_iter().filter(|it| it.starts_with("orders ")).collect(),
+        lingerer.told("read"),
+    );
 }

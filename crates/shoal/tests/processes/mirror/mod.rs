@@ -63,7 +63,10 @@ impl Terminal {
         let name = format!("command-{}", fs::read_dir(self.folder.join("")).unwrap().count());
         let (before, last) = script.trim().rsplit_once('\n').unwrap_or(("", script));
         let exec = if last.starts_with("shoal ") && !last.contains(['|', '&', ';']) { "exec" } else { "" };
-        self.folder.start(&name, bash(&self.folder).arg(format!("set -eo pipefail\n{}\n{before}\n{exec} {last}", self.exports)))
+        self.folder.start(
+            &name,
+            bash(&self.folder).arg(format!("set -eo pipefail\n{}\n{before}\n{exec} {last}", self.exports)),
+        )
     }
 
     fn run(&self, script: &str) -> String {
@@ -106,7 +109,8 @@ impl Application {
     /// Its name begins with its role. It is paused while the folder has a file called `pause`.
     fn start(folder: &Folder, name: &str, bootstrap: &str) -> Self {
         let stop = folder.join(&format!("stop-{name}"));
-        let mut java = Self::command(bootstrap, ("billing", "billing-password"), name.split('-').next().unwrap());
+        let mut java =
+            Self::command(bootstrap, ("billing", "billing-password"), name.split('-').next().unwrap());
         Self { process: folder.start(name, java.arg(&stop).arg(folder.join("pause"))), stop }
     }
 
@@ -134,5 +138,10 @@ fn assert_same_records(mut written: Vec<String>, mut read: Vec<String>) {
     written.sort();
     read.sort();
     let first = written.iter().zip(&read).find(|(written, read)| written != read);
-    assert!(written == read, "{} were written and {} read; the first to differ: {first:?}", written.len(), read.len());
+    assert!(
+        written == read,
+        "{} were written and {} read; the first to differ: {first:?}",
+        written.len(),
+        read.len()
+    );
 }

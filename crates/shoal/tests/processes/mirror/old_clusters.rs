@@ -18,17 +18,38 @@ fn records_commits_and_configs_are_moved_out_of_each() {
         let peers = addresses.map(|it| SocketAddr::new(it.ip(), it.port() + 1).to_string());
         let _brokers = [0, 1, 2].map(|id| {
             let mut broker = Command::new(&program);
-            let flags = format!("broker --id {id} --listen {} --peer-listen {} --join {}", addresses[id], peers[id], peers.join(","));
+            let flags = format!(
+                "broker --id {id} --listen {} --peer-listen {} --join {}",
+                addresses[id],
+                peers[id],
+                peers.join(",")
+            );
             broker.args(flags.split(' ')).arg("--data-dir").arg(folder.join(&format!("data-{id}")));
-            folder.start(&format!("broker-{id}"), broker.env("SHOAL_CLUSTER_SECRET", "an-old-cluster-of-three-brokers"))
+            folder.start(
+                &format!("broker-{id}"),
+                broker.env("SHOAL_CLUSTER_SECRET", "an-old-cluster-of-three-brokers"),
+            )
         });
-        let old = Terminal::new(format!("export SHOAL_BOOTSTRAP={}\nold() {{ {} \"$@\"; }}", addresses[0], program.display()));
-        let new = Terminal::new(format!("export SHOAL_BOOTSTRAP={} SHOAL_FROM={}", cluster.bootstrap(), addresses[0]));
-        old.await_words("old topic create trips -p 3 -c 3 --set retention.ms=86400000; old topic list", "trips");
+        let old = Terminal::new(format!(
+            "export SHOAL_BOOTSTRAP={}\nold() {{ {} \"$@\"; }}",
+            addresses[0],
+            program.display()
+        ));
+        let new = Terminal::new(format!(
+            "export SHOAL_BOOTSTRAP={} SHOAL_FROM={}",
+            cluster.bootstrap(),
+            addresses[0]
+        ));
+        old.await_words(
+            "old topic create trips -p 3 -c 3 --set retention.ms=86400000; old topic list",
+            "trips",
+        );
         old.run("old topic create stock --set cleanup.policy=compact --set segment.ms=100");
         let write = "seq 3000 | sed -E 's/.*(.)/\\1:&/' | tee keyed | old produce trips -s :\nold produce stock -s : < keyed";
         old.run(write);
-        old.run("kcat -q -b $SHOAL_BOOTSTRAP -G dispatch -X auto.offset.reset=earliest -c 1000 trips > /dev/null");
+        old.run(
+            "kcat -q -b $SHOAL_BOOTSTRAP -G dispatch -X auto.offset.reset=earliest -c 1000 trips > /dev/null",
+        );
 
         let mut mirror = new.start("shoal mirror");
         mirror.prints("caught up");

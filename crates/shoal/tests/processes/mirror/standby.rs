@@ -11,7 +11,11 @@ fn terminals(first: &Cluster, second: &Cluster, [of_first, of_second]: [&str; 2]
     let from = of_first.replace("SHOAL_", "SHOAL_FROM_");
     [
         Terminal::new(format!("export SHOAL_BOOTSTRAP={} {of_first}", first.bootstrap())),
-        Terminal::new(format!("export SHOAL_BOOTSTRAP={} {of_second} SHOAL_FROM={} {from}", second.bootstrap(), first.bootstrap())),
+        Terminal::new(format!(
+            "export SHOAL_BOOTSTRAP={} {of_second} SHOAL_FROM={} {from}",
+            second.bootstrap(),
+            first.bootstrap()
+        )),
     ]
 }
 
@@ -19,7 +23,8 @@ fn terminals(first: &Cluster, second: &Cluster, [of_first, of_second]: [&str; 2]
 fn site(brokers: u16) -> (Cluster, String) {
     let folder = Folder::new();
     let authority = Authority::new(&folder, "authority");
-    let exports = format!("SHOAL_TLS_CA={} SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD}", authority.file.display());
+    let exports =
+        format!("SHOAL_TLS_CA={} SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD}", authority.file.display());
     (Cluster::locked(brokers, folder, with_logins(authority.locks())), exports)
 }
 
@@ -32,7 +37,8 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     standby.run("shoal acl allow oncall describe --cluster");
     let mut mirror = standby.start("shoal mirror");
     mirror.prints("only this cluster has it");
-    let as_billing = |password| format!("SHOAL_USER=billing SHOAL_PASSWORD={password} shoal consume trips --from -1");
+    let as_billing =
+        |password| format!("SHOAL_USER=billing SHOAL_PASSWORD={password} shoal consume trips --from -1");
     standby.await_words(&as_billing("marmot"), "100");
     standby.refuses("shoal topic grow trips -p 5", "grows when its source does");
 
@@ -59,14 +65,25 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     standby.refuses("shoal mirror promote --force", "add --yes");
     standby.says("shoal mirror promote --force --yes", "Promoted 2 topics");
     standby.says("shoal group describe dispatch --json", "\"committed\":100");
-    standby.says("echo next | shoal produce trips -p 0\nshoal consume trips -p 0 --from -1 --json", "\"offset\":100,");
+    standby.says(
+        "echo next | shoal produce trips -p 0\nshoal consume trips -p 0 --from -1 --json",
+        "\"offset\":100,",
+    );
 }
 
 #[test]
 fn a_mistake_is_named_and_changes_nothing() {
-    let ((first, of_first), second) = ((Cluster::locked(1, Folder::new(), with_logins(Locks::default())), format!("SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD}")), Cluster::of(1));
+    let ((first, of_first), second) = (
+        (
+            Cluster::locked(1, Folder::new(), with_logins(Locks::default())),
+            format!("SHOAL_USER=admin SHOAL_PASSWORD={PASSWORD}"),
+        ),
+        Cluster::of(1),
+    );
     let [main, standby] = terminals(&first, &second, [&of_first, ""]);
-    main.run("shoal topic create trips\nshoal topic create fares\nshoal acl allow billing read --topic trips");
+    main.run(
+        "shoal topic create trips\nshoal topic create fares\nshoal acl allow billing read --topic trips",
+    );
     standby.run("shoal topic create fares");
     for (command, words) in [
         ("SHOAL_FROM_PASSWORD=wrong shoal mirror", "cannot reach the source"),
@@ -99,9 +116,17 @@ fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
     standby.says("shoal mirror --once\nshoal mirror verify", "Both sides are equal.");
 
     main.run("echo plums: | kcat -P -Z -K : -t stock -b $SHOAL_BOOTSTRAP");
-    eventually("the purge", || !main.run("echo pears:5 | shoal produce stock -s :\nshoal consume stock -s :").contains("plums"));
+    eventually("the purge", || {
+        !main.run("echo pears:5 | shoal produce stock -s :\nshoal consume stock -s :").contains("plums")
+    });
     standby.run("shoal mirror --once");
-    has(&standby.start("shoal mirror verify").fails(), "the record at offset 1 is its key's last value only in the copy");
+    has(
+        &standby.start("shoal mirror verify").fails(),
+        "the record at offset 1 is its key's last value only in the copy",
+    );
     standby.refuses("shoal mirror promote", "nothing was promoted");
-    standby.says("shoal topic delete stock --yes\nshoal mirror --once\nshoal mirror promote", "Promoted 1 topic");
+    standby.says(
+        "shoal topic delete stock --yes\nshoal mirror --once\nshoal mirror promote",
+        "Promoted 1 topic",
+    );
 }
