@@ -13,7 +13,7 @@ use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force
 use super::copying::{Copies, Meter, Scope, preview};
 use crate::connect::{self, Connect, Peer};
 use crate::print::{self, Format, Table};
-use crate::{Exit, units};
+use crate::Exit;
 
 pub const EXAMPLES: &str = "\
 What would differ:  shoal mirror check --from kafka:9092
@@ -53,7 +53,7 @@ enum Action {
     /// Copy the rest, and let the topics take writes here. The source's producers must have stopped
     Promote {
         /// How long to wait for the source to fall quiet
-        #[arg(long, value_name = "TIME", default_value = "30s", value_parser = units::duration)]
+        #[arg(long, value_name = "TIME", default_value = "30s", value_parser = shoal_client::position::duration)]
         wait: SignedDuration,
         // Gains a standby that takes writes while its source is gone; no gain was measured. It is off because it gives up
         // what had not been copied. Give it only when the source will not be back in time. See journal/mirror.md.
