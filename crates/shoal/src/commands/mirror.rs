@@ -11,9 +11,9 @@ use shoal_metadata::words::{count, number};
 use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force, status};
 
 use super::copying::{Copies, Meter, Scope, preview};
+use crate::Exit;
 use crate::connect::{self, Connect, Peer};
 use crate::print::{self, Format, Table};
-use crate::Exit;
 
 pub const EXAMPLES: &str = "\
 What would differ:  shoal mirror check --from kafka:9092
