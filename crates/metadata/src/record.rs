@@ -100,5 +100,6 @@ pub enum Record {
     TopicBegan(TopicId, LeaderEpoch),
     /// Those of the broker's present run.
     ListenersReported(BrokerId, crate::Listeners),
+    Tiering(Box<crate::TierChange>),
     TopicMirrored(TopicId, Box<crate::Mirror>),
 }

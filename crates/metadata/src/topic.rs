@@ -2,7 +2,7 @@
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Offset, PartitionId, Retention, TopicId};
+use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
@@ -87,14 +87,6 @@ impl Topic {
     /// Whether only a mirror may write to it.
     pub fn is_mirrored(&self) -> bool {
         self.mirror.as_ref().is_some_and(|mirror| !mirror.is_promoted)
-    }
-
-    /// A mirrored topic begins where its source does, so nothing in it expires by itself.
-    pub fn retention(&self) -> Retention {
-        match self.is_mirrored() {
-            true => Retention { max_age: None, max_bytes: None, ..self.config.retention },
-            false => self.config.retention,
-        }
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

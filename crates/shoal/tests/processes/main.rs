@@ -31,9 +31,12 @@ mod mirror;
 mod missing_metadata;
 mod quotas;
 mod retention;
+#[path = "../../../bucket/tests/s3/mod.rs"]
+mod s3;
 mod settings;
 mod sockets;
 mod streams;
+mod tiered;
 mod tls;
 mod tools;
 mod topics;

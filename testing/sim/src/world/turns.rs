@@ -224,11 +224,15 @@ impl World {
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
+                DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
                 DataOutput::Control(FromData::Ask(request))
                     if (self.machine(broker).loses_request)(&request) => {}
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
                         (FromData::Admin(_, admin, _), _) => note_command(admin),
+                        (FromData::Inquiry(to, shoal_node::Inquiry::OfTransactions(messages)), _) => {
+                            self.delay_some(broker, to.id, messages)
+                        }
                         (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
                             process.clients.scheduler.report(load)
