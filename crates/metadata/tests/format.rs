@@ -193,7 +193,7 @@ fn records_and_images_keep_their_bytes() {
         kind 43: bfb8d345
         kind 44: 73d29f0a
         kind 45: b15613dc
-        kind 45: 370f601c
+        kind 46: ec4be775
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);
