@@ -4,6 +4,7 @@
 //! acknowledged, followed by nothing but what was written after the promotion. The ledger does not follow this topic.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kafka_protocol::ResponseError::OffsetOutOfRange;
@@ -13,6 +14,7 @@ use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of, retain};
 
 use super::load::Load;
 use super::nemesis::Nemesis;
+use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::clients::{Route, Trouble};
 use crate::promise::broken;
@@ -107,11 +109,13 @@ impl Story {
     }
 
     async fn create(&self, sim: &Sim, copies: u16) {
-        let config = [("retention.ms", "-1"), ("segment.bytes", "4096")]
-            .map(|(name, value)| (name.into(), value.into()));
+        let config = keeping_all::<String>(&[("segment.bytes", "4096")]);
+        let config = BTreeMap::from_iter(config.into_iter().map(|(name, value)| (name.to_owned(), value)));
+        let asked = config.clone().into_iter().map(|(name, value)| (name, Some(value)));
+        sim.world().checks.ledger.terms.ask_to_create(TOPIC, asked);
         while sim.id_of_topic(TOPIC).is_none() {
             let (name, source, source_epoch) = (TOPIC.into(), "elsewhere".into(), self.source_epoch.get());
-            let config = config.clone().into();
+            let config = config.clone();
             _ = sim
                 .change_mirror(MirrorChange::Create {
                     name,
