@@ -18,7 +18,7 @@ use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::clients::{Route, Trouble};
 use crate::promise::broken;
-use crate::{Dice, Sim, TopicPartition, ms, secs};
+use crate::{Dice, Drive, Sim, TopicPartition, ms, secs};
 
 const TOPIC: &str = "mirrored";
 const OWN_VALUE: &[u8] = b"written here";
@@ -273,14 +273,23 @@ impl Story {
             return;
         }
         let state = sim.state_of(partition).expect("it exists");
-        for broker in state.brokers() {
-            let mut batches = sim.batches_on_disk(broker, partition);
+        let mut served: Vec<Batch> = Vec::new();
+        while let Some(next) = Some(served.last().map_or(0, |it| it.header().end_offset())).filter(|&it| it < end) {
+            match route.connection().await.batches_at(partition, next).await {
+                Ok(batches) => served.extend(batches),
+                Err(_) => route.failed(None),
+            }
+        }
+        // Damage is found by reading, and a follower's old records may not have been read yet.
+        let is_sound = |it: &_| !sim.world().machine(*it).device(Drive::Logs).rotten;
+        let stored = state.brokers().filter(is_sound).map(|it| (format!("broker {it}"), sim.batches_on_disk(it, partition)));
+        for (holder, mut batches) in stored.chain([("a consumer".to_owned(), served)]) {
             batches.retain(|batch| batch.header().end_offset() <= end);
             let copied = self.check(0, &batches).unwrap_or(0);
             if copied < self.acknowledged.get() {
                 broken!(
                     Durability,
-                    "broker {broker} has the source's log up to {copied}, and not {}",
+                    "{holder} has the source's log up to {copied}, and not {}",
                     self.acknowledged.get()
                 );
             }
