@@ -21,6 +21,7 @@ use crate::promise::broken;
 use crate::{Dice, Drive, Sim, TopicPartition, ms, secs};
 
 const TOPIC: &str = "mirrored";
+const CONSUMER: &str = "a consumer";
 const OWN_VALUE: &[u8] = b"written here";
 /// What comes before this in a batch is its place, and the epoch of whoever stored it.
 const CHECKSUM: usize = 17;
@@ -283,9 +284,12 @@ impl Story {
         // Damage is found by reading, and a follower's old records may not have been read yet.
         let is_sound = |it: &_| !sim.world().machine(*it).device(Drive::Logs).rotten;
         let stored = state.brokers().filter(is_sound).map(|it| (format!("broker {it}"), sim.batches_on_disk(it, partition)));
-        for (holder, mut batches) in stored.chain([("a consumer".to_owned(), served)]) {
+        for (holder, mut batches) in stored.chain([(CONSUMER.to_owned(), served)]) {
             batches.retain(|batch| batch.header().end_offset() <= end);
-            let copied = self.check(0, &batches).unwrap_or(0);
+            let last = self.check(0, &batches).unwrap_or(0);
+            let unsent = self.source.iter().map(Batch::header).skip_while(|it| it.end_offset() <= last);
+            let unsent = unsent.take_while(|it| holder == CONSUMER && it.record_count() == 0 && it.end_offset() <= of_source);
+            let copied = unsent.last().map_or(last, |it| it.end_offset());
             if copied < self.acknowledged.get() {
                 broken!(
                     Durability,
