@@ -195,8 +195,7 @@ fn records_and_images_keep_their_bytes() {
         kind 44: 73d29f0a
         kind 45: cde8915c
         kind 46: e940e9c2
-        kind 45: b15613dc
-        kind 46: ec4be775
+        kind 47: a5779a52
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);

@@ -37,6 +37,7 @@ mod settings;
 mod sockets;
 mod streams;
 mod tiered;
+mod tiered_speed;
 mod tls;
 mod tools;
 mod topics;
