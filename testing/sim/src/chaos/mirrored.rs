@@ -275,7 +275,9 @@ impl Story {
         }
         let state = sim.state_of(partition).expect("it exists");
         let mut served: Vec<Batch> = Vec::new();
-        while let Some(next) = Some(served.last().map_or(0, |it| it.header().end_offset())).filter(|&it| it < end) {
+        while let Some(next) =
+            Some(served.last().map_or(0, |it| it.header().end_offset())).filter(|&it| it < end)
+        {
             match route.connection().await.batches_at(partition, next).await {
                 Ok(batches) => served.extend(batches),
                 Err(_) => route.failed(None),
@@ -283,12 +285,17 @@ impl Story {
         }
         // Damage is found by reading, and a follower's old records may not have been read yet.
         let is_sound = |it: &_| !sim.world().machine(*it).device(Drive::Logs).rotten;
-        let stored = state.brokers().filter(is_sound).map(|it| (format!("broker {it}"), sim.batches_on_disk(it, partition)));
+        let stored = state
+            .brokers()
+            .filter(is_sound)
+            .map(|it| (format!("broker {it}"), sim.batches_on_disk(it, partition)));
         for (holder, mut batches) in stored.chain([(CONSUMER.to_owned(), served)]) {
             batches.retain(|batch| batch.header().end_offset() <= end);
             let last = self.check(0, &batches).unwrap_or(0);
             let unsent = self.source.iter().map(Batch::header).skip_while(|it| it.end_offset() <= last);
-            let unsent = unsent.take_while(|it| holder == CONSUMER && it.record_count() == 0 && it.end_offset() <= of_source);
+            let unsent = unsent.take_while(|it| {
+                holder == CONSUMER && it.record_count() == 0 && it.end_offset() <= of_source
+            });
             let copied = unsent.last().map_or(last, |it| it.end_offset());
             if copied < self.acknowledged.get() {
                 broken!(
