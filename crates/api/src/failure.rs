@@ -61,12 +61,8 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
-<<<<<<< HEAD
-        Refusal::EndsElsewhere => ErrorCode::OffsetOutOfRange,
-||||||| da2ec821
-=======
         Refusal::OutsideTransaction => ErrorCode::InvalidTxnState,
->>>>>>> int
+        Refusal::EndsElsewhere => ErrorCode::OffsetOutOfRange,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
         // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
         // sends it again, and so stores it twice without a word. This error reaches the application.
