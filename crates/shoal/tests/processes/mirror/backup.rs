@@ -1,15 +1,12 @@
 //! A cluster is backed up under load, destroyed and restored, as docs/backup.md says.
 
-#[path = "../../../../bucket/tests/s3/mod.rs"]
-mod s3;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
 use shoal_local_cluster::Locks;
 
-use self::s3::{S3, Weather};
+use crate::s3::{S3, Weather};
 use super::{Application, Guide, PASSWORD, Terminal, assert_same_records, has, with_logins};
 use crate::harness::{Cluster, Expect, Folder, eventually};
 
