@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use shoal_local_cluster::Locks;
 
-use crate::s3::{S3, Weather};
 use super::{Application, Guide, PASSWORD, Terminal, assert_same_records, has, with_logins};
 use crate::harness::{Cluster, Expect, Folder, eventually};
+use crate::s3::{S3, Weather};
 
 /// By topic and partition, from the table that a restore prints.
 type Ends = BTreeMap<(String, String), i64>;
