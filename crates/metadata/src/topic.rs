@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{ElectionHistory, Partition, Partitions, TopicConfig};
+use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -27,6 +27,9 @@ pub struct Topic {
     /// Nobody chose its count of copies, and the cluster was too small for the default.
     #[serde(skip)]
     pub(crate) began_narrow: bool,
+    /// It stays after a promotion.
+    #[serde(skip)]
+    pub mirror: Option<Box<Mirror>>,
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.
@@ -79,6 +82,11 @@ impl Topic {
     /// Whether its partitions gain copies, up to the default, as the cluster grows.
     pub fn widens(&self) -> bool {
         self.began_narrow || Self::is_internal(&self.name)
+    }
+
+    /// Whether only a mirror may write to it.
+    pub fn is_mirrored(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| !mirror.is_promoted)
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

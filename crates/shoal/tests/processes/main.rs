@@ -27,6 +27,7 @@ mod listeners;
 mod liveness;
 mod logins;
 mod lost_answers;
+mod mirror;
 mod missing_metadata;
 mod quotas;
 mod retention;
