@@ -22,7 +22,7 @@ mod transactions;
 
 use std::time::Duration;
 
-pub use admin::NewTopic;
+pub use admin::{NewTopic, topic_name};
 pub use client::{Client, Target};
 pub use configs::{Scope, Setting};
 pub use connection::Connection;

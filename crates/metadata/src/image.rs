@@ -94,6 +94,7 @@ impl Image {
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
+        records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
         records
     }
 
@@ -372,6 +373,7 @@ impl Image {
                 let (config, partitions, floors, pinned, election_histories) = Default::default();
                 let topic = Topic {
                     began_narrow: false,
+                    mirror: None,
                     id,
                     uuid,
                     name,
@@ -388,6 +390,11 @@ impl Image {
             }
             Record::TopicConfigured(id, config) => {
                 self.edit_topic(id, |topic| topic.config = *config);
+                self.inherit(id);
+                delta.topics.push(id);
+            }
+            Record::TopicMirrored(id, mirror) => {
+                self.edit_topic(id, |topic| topic.mirror = Some(mirror));
                 self.inherit(id);
                 delta.topics.push(id);
             }
@@ -523,7 +530,12 @@ impl Image {
     /// Works out the topic's config from its own values and the cluster's defaults. Returns whether that changed it.
     fn inherit(&mut self, id: TopicId) -> bool {
         let changed = self.topic(id).and_then(|topic| {
-            Some(topic.config.over(self.settings.defaults_of(&topic.name)?)).filter(|it| *it != topic.config)
+            let mut config = topic.config.over(self.settings.defaults_of(&topic.name)?);
+            // It starts where its source does, so nothing in it expires by itself.
+            if topic.is_mirrored() {
+                (config.retention.max_age, config.retention.max_bytes) = (None, None);
+            }
+            Some(config).filter(|it| *it != topic.config)
         });
         changed.map(|config| self.edit_topic(id, |topic| topic.config = config)).is_some()
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId, Sender, TokenBucket};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{BrokerState, Image, Task};
 use shoal_storage::{Log, Lsn, Store};
 use shoal_tier::Tiering;
@@ -166,8 +166,8 @@ impl Context {
         self.owed_compactions.extend(log.must_compact_first(log.start()).then_some(id));
     }
 
-    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
-        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
+    pub fn may_take(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if self.disk_full || self.overwhelmed || !self.store.can_store(bytes) {
             return Err(Refusal::DiskTrouble);
         }
         if self.controller.is_none() && self.image.settings().writes_need_controller {
