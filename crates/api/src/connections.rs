@@ -59,7 +59,7 @@ pub(crate) struct Responder {
     pub memory: usize,
     /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
     pub read_index: Option<Issued>,
-    /// If it has a read index, [the index](shoal_metadata::Fencing token::present_at) after which its client was still there.
+    /// If it has a read index, [the index](shoal_metadata::FencingToken::present_at) after which its client was still there.
     pub present_at: u64,
     /// How many requests came before it on its connection.
     turn: u64,

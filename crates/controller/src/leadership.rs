@@ -93,7 +93,7 @@ pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
 fn elect(draft: &Draft, id: PartitionId, partition: &mut Partition) {
     let sitting = partition.leader.and_then(|leader| partition.replica(leader));
     let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
-    // A leader that has lost its state counts among the replicas that could hold an election.
+    // A leader that is no longer trusted counts among the replicas that could hold an election.
     partition.leader = sitting;
     partition.leader = match sitting {
         Some(leader) if draft.is_serving(leader) => sitting,

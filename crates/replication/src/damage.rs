@@ -1,7 +1,7 @@
 //! What becomes of a copy that storage has found damaged. It serves all that it can read, and fetches the rest from a
 //! replica that it is in session with, whichever of them leads: a session shows that two logs have one history.
 //!
-//! Meanwhile it gives up its state, but only if another can take over. Offsets that no replica can supply raise
+//! Meanwhile it stops being trusted, but only if another can take over. Offsets that no replica can supply raise
 //! an alarm, and stop readers and new replicas until an operator gives them up.
 
 use std::collections::BTreeMap;

@@ -43,18 +43,18 @@ impl Reader {
 
     /// Reads until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        let (mut fetchers, mut duties) = (JoinSet::new(), FxHashMap::default());
+        let (mut fetchers, mut assigned) = (JoinSet::new(), FxHashMap::default());
         loop {
             let mut by_leader = self.by_leader();
             for &leader in by_leader.keys() {
-                duties.entry(leader).or_insert_with(|| {
-                    let (broker_state, told) = watch::channel(Vec::new());
+                assigned.entry(leader).or_insert_with(|| {
+                    let (partitions, told) = watch::channel(Vec::new());
                     fetchers.spawn(fetcher::run(self.clone(), leader, told));
-                    broker_state
+                    partitions
                 });
             }
-            for (leader, broker_state) in &duties {
-                broker_state.send_replace(by_leader.remove(leader).unwrap_or_default());
+            for (leader, partitions) in &assigned {
+                partitions.send_replace(by_leader.remove(leader).unwrap_or_default());
             }
             tokio::time::sleep(self.context.client.config().retry_backoff).await;
         }

@@ -1,4 +1,4 @@
-//! Balancing by load. The figures in the WAL come from
+//! Balancing by load. The figures in the journal come from
 //! `cargo test -p shoal-controller load::figures -- --include-ignored --nocapture --test-threads 1`.
 
 use std::mem;

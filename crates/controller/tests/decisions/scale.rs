@@ -1,4 +1,4 @@
-//! Full-size clusters. The figures in the WAL come from
+//! Full-size clusters. The figures in the journal come from
 //! `cargo test --release -p shoal-controller scale -- --include-ignored --nocapture --test-threads 1`.
 
 use std::collections::BTreeSet;

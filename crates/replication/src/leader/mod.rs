@@ -1,5 +1,7 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
+//! A copy *counts* if it is in sync, or if this leader has proposed that it be.
+//!
 //! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
 //! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
 //! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
@@ -342,12 +344,12 @@ impl Leader {
         self.settled_start.is_settled(cx, self.id, &self.followers)
     }
 
-    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
+    /// Every copy that counts has synced a high watermark of at least this.
     pub fn acknowledged(&self) -> Offset {
         self.writes.acknowledged
     }
 
-    /// No later epoch had begun by this round.
+    /// No later epoch had begun by this round of the read barrier.
     pub fn confirmed_round(&self) -> u64 {
         self.writes.confirmed_round
     }

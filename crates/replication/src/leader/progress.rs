@@ -153,7 +153,7 @@ impl Progress {
         self.replica_state != ReplicaState::Behind
     }
 
-    /// Whether its state may be about to change.
+    /// Whether its `ReplicaState` may be about to change.
     pub fn is_unsettled(&self) -> bool {
         match (self.replica_state, &self.feed) {
             (ReplicaState::Trusted, Feed::Damaged) | (ReplicaState::Suspect, _) => self.live,

@@ -17,7 +17,7 @@ pub struct Writes {
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     pub doubted: Vec<Doubted>,
-    /// No later epoch had begun by this round, since a write that was taken then has been committed.
+    /// No later epoch had begun by this round of the read barrier, since a write that was taken then has been committed.
     pub confirmed_round: u64,
     /// Writes have waited too long, and new ones are refused until that changes.
     pub stuck: bool,
@@ -29,7 +29,7 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
-    /// The broker's last round when it was taken.
+    /// The broker's last round of the [read barrier](crate::barrier) when it was taken.
     round: u64,
 }
 

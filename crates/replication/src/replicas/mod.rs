@@ -1,7 +1,7 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 //!
-//! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here only pass
-//! each input to its part.
+//! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here pass
+//! each input to its part, and `metadata.rs` gives each partition its role.
 
 mod barrier;
 mod confirming;
