@@ -10,12 +10,13 @@ use shoal_base::{
     About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value,
 };
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
-use shoal_metadata::Operation;
+use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
@@ -68,6 +69,7 @@ struct Entry {
 
 enum Stage {
     Checked(Validated),
+    Copied(Copied),
     Appended { broker_time: bool, records: u32, first_record: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
@@ -93,6 +95,7 @@ impl Produce {
             entries: SmallVec::new(),
         });
         let mut allowance = Allowance { bytes: MOST_INFLATED, is_overdue };
+        let mut copies_left = Mirror::MOST_BATCHES;
         for _ in 0..body.array()? {
             let topic = match header.version {
                 13.. => TopicKey::Id(body.uuid()?),
@@ -108,10 +111,13 @@ impl Produce {
                     return Err(Malformed::Undecodable("it names too many partitions".into()));
                 }
                 let (index, records) = (body.i32()?, body.bytes()?.unwrap_or_default());
-                body.skip_tags()?;
-                let stage = check(records, acks, header.version, &mut allowance);
-                let sequence = stage.as_ref().ok().and_then(|it| it.batch.header().sequence());
-                let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
+                let stage = match body.tagged_field(MIRROR_TAG)? {
+                    Some(tag) => Copied::read(tag, records, &mut copies_left).map(Stage::Copied),
+                    None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
+                };
+                let stage = stage.unwrap_or_else(Stage::Failed);
+                let sequence =
+                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -173,15 +179,21 @@ impl Handler for Produce {
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
             let connections = &mut api.connections;
-            let taken = entry.prepare(now, replicas, &to, connections).and_then(|batch| {
-                let Some(producer) = batch.header().transactional_producer() else {
-                    return entry.append(now, replicas, &to, connections, batch, waiter);
-                };
-                let name = self.transactional_id.as_deref();
-                let permits = &mut api.participant.permits;
-                let admitted = entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
-                admitted.map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
-            });
+            let taken = if matches!(entry.stage, Stage::Copied(_)) {
+                entry.append_copies(now, replicas, &to, waiter)
+            } else {
+                entry.prepare(now, replicas, &to, connections).and_then(|batch| {
+                    let Some(producer) = batch.header().transactional_producer() else {
+                        return entry.append(now, replicas, &to, connections, batch, waiter);
+                    };
+                    let name = self.transactional_id.as_deref();
+                    let permits = &mut api.participant.permits;
+                    let admitted =
+                        entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
+                    admitted
+                        .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+                })
+            };
             match taken {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
@@ -271,6 +283,7 @@ impl Entry {
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
+        topics::refuse_mirrored(topic)?;
         let is_too_large = self.has_outgrown || batch.len() > topic.config.max_batch_bytes;
         self.id = (!is_too_large).then_some(id);
         let fitness = if is_too_large {
@@ -300,6 +313,20 @@ impl Entry {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
         Ok(batch)
+    }
+
+    fn append_copies(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
+        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index)?;
+        let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
+        let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
+        self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
+        Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
     }
 
     /// For a transactional batch. See [`Permits::admit`].

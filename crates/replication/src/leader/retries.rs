@@ -64,7 +64,7 @@ impl Leader {
         for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.writes.doubted) {
             let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.writes.doubted.len());
             let taken =
-                cx.may_take(&batch).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
+                cx.may_take(batch.len()).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
             if let Err(refusal) = taken {
                 cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
             }
