@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kafka_protocol::ResponseError::{FencedInstanceId, IllegalGeneration, UnknownMemberId};
 use shoal_metadata::Topic;
 
 use super::settings::keeping_all;
@@ -32,6 +33,8 @@ struct Application {
     outputs: Rc<[TopicPartition]>,
     /// Only its offsets are used.
     input: Option<TopicPartition>,
+    /// Each run has a transactional id of its own, and only the group fences it.
+    is_member: bool,
     flows: &'static [Flow],
     pace: Duration,
     /// How often it crashes at a step, and how often it is taken for dead.
@@ -65,6 +68,7 @@ impl Billing {
                 name: format!("billing{number}"),
                 outputs: outputs.clone(),
                 input: has_offsets.then(|| outputs[0].clone()),
+                is_member: has_offsets && dice.chance(0.4),
                 flows: dice.pick(&[
                     &[Flow::Explicit][..],
                     &[Flow::Implicit],
@@ -117,7 +121,7 @@ impl Billing {
             ends.push(end);
         }
         for Application { name, input, .. } in applications.iter().map(Rc::as_ref) {
-            let mut producer = sim.transactional_producer(name, Flow::Implicit);
+            let mut producer = sim.transactional_producer(name, name, Flow::Implicit);
             if let Some(input) = input
                 && sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, producer.position(input)).await.is_none()
             {
@@ -215,7 +219,10 @@ impl Application {
         sim.spawn(async move |sim| {
             let mut dice = sim.dice();
             let flow = dice.pick(application.flows);
-            let mut producer = sim.transactional_producer(&application.name, flow);
+            let name = &application.name;
+            let id =
+                if application.is_member { format!("{name}-{}", dice.seed() as u32) } else { name.clone() };
+            let mut producer = sim.transactional_producer(&id, name, flow);
             producer.transaction_timeout = dice.span(ms(300), LONGEST_TRANSACTION);
             producer.record_bytes = dice.scale(8, 1000) as usize;
             producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
@@ -256,7 +263,11 @@ impl Run {
         let asked = self.sim.now();
         self.producer.init().await.expect("nothing fences a new producer");
         self.since = self.sim.now();
-        self.application.fenced_before.update(|before| before.max(asked));
+        if self.application.is_member {
+            self.producer.join().await.map_err(|_| End::Fenced)?;
+        } else {
+            self.application.fenced_before.update(|before| before.max(asked));
+        }
         let mut position = self.position().await?;
         loop {
             self.step().await?;
@@ -294,6 +305,11 @@ impl Run {
         }
         if let Some(input) = self.application.input.as_ref().filter(|_| is_whole) {
             let sent = self.producer.send_offset(input, position, self.dice.between(1, 5) as i64).await;
+            if matches!(sent, Err(FencedInstanceId | UnknownMemberId | IllegalGeneration)) {
+                self.sim.world().tally.add("transactions: offsets that a group refuses from a zombie", 1);
+                _ = self.producer.abort().await;
+                return Err(End::Fenced);
+            }
             (next, is_whole) = (sent.unwrap_or(position), sent.is_ok());
             self.step().await?;
         }

@@ -16,7 +16,7 @@ async fn output(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> TopicPartition
 }
 
 async fn producer(sim: &Sim, flow: Flow, timeout: Duration) -> TransactionalProducer {
-    let mut producer = sim.transactional_producer(NAME, flow);
+    let mut producer = sim.transactional_producer(NAME, NAME, flow);
     producer.transaction_timeout = timeout;
     producer.init().await.unwrap();
     producer

@@ -1,4 +1,4 @@
-//! One run of a transactional producer. Its id is also the name of its group.
+//! One run of a transactional producer, and of the consumer whose offsets it commits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -8,8 +8,10 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, GroupId, InitProducerIdRequest,
-    OffsetFetchRequest, ProduceRequest, TransactionalId, TxnOffsetCommitRequest,
+    JoinGroupRequest, OffsetFetchRequest, ProduceRequest, SyncGroupRequest, TransactionalId,
+    TxnOffsetCommitRequest,
 };
+use kafka_protocol::protocol::StrBytes;
 use shoal_base::{Offset, ProducerEpoch, Sequence};
 use shoal_records::{BatchBuilder, Codec};
 use tracing::debug;
@@ -21,6 +23,10 @@ use crate::clients::samples::{add, of};
 use crate::clients::{outcome, text};
 use crate::world::Cue;
 use crate::{Lost, Sim, TopicPartition, Trouble, secs};
+
+const INSTANCE: &str = "only";
+/// Longer than a storm, so it needs no heartbeats.
+const SESSION_MS: i32 = 1_200_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
@@ -40,6 +46,9 @@ pub struct TransactionalProducer {
     pub record_bytes: usize,
     sim: Sim,
     name: Rc<str>,
+    group_name: Rc<str>,
+    /// Its member id and generation, once it has joined.
+    member: Option<(StrBytes, i32)>,
     flow: Flow,
     me: Option<ProducerEpoch>,
     coordinator: Coordinator,
@@ -53,7 +62,7 @@ pub struct TransactionalProducer {
 }
 
 impl Sim {
-    pub fn transactional_producer(&self, name: &str, flow: Flow) -> TransactionalProducer {
+    pub fn transactional_producer(&self, name: &str, group: &str, flow: Flow) -> TransactionalProducer {
         let (routes, sequences, added) = Default::default();
         TransactionalProducer {
             transaction_timeout: secs(10),
@@ -61,10 +70,12 @@ impl Sim {
             record_bytes: 16,
             sim: self.clone(),
             name: name.into(),
+            group_name: group.into(),
+            member: None,
             flow,
             me: None,
             coordinator: Coordinator::new(self, TRANSACTION, name),
-            group: Coordinator::new(self, GROUP, name),
+            group: Coordinator::new(self, GROUP, group),
             routes,
             sequences,
             transaction: 0,
@@ -112,6 +123,24 @@ impl TransactionalProducer {
         Ok(())
     }
 
+    /// Takes the place of its group's only member. Its offsets then count only while it has that place (KIP-447).
+    pub async fn join(&mut self) -> Result<(), ResponseError> {
+        let (group, instance) = (GroupId(text(&self.group_name)), Some(text(INSTANCE)));
+        let join = of(|it: &mut JoinGroupRequest| {
+            (it.group_id, it.group_instance_id) = (group.clone(), instance.clone());
+            (it.protocol_type, add(&mut it.protocols).name) = (text("billing"), text("all"));
+            (it.session_timeout_ms, it.rebalance_timeout_ms) = (SESSION_MS, 100);
+        });
+        let joined = self.group.call(&join, 5, |it| it.error_code).await?;
+        let sync = of(|it: &mut SyncGroupRequest| {
+            (it.group_id, it.group_instance_id) = (group, instance);
+            (it.member_id, it.generation_id) = (joined.member_id.clone(), joined.generation_id);
+        });
+        self.group.call(&sync, 3, |it| it.error_code).await?;
+        self.member = Some((joined.member_id, joined.generation_id));
+        Ok(())
+    }
+
     /// Returns the counts from before.
     fn count_inits(&self, sent: u32, answered: u32) -> Inits {
         let world = &mut *self.sim.world();
@@ -124,9 +153,9 @@ impl TransactionalProducer {
         let request = of(|it: &mut OffsetFetchRequest| {
             let asked = add(it.topics.insert(Vec::new()));
             (asked.name, asked.partition_indexes) = (input.topic_name(), vec![input.index]);
-            (it.group_id, it.require_stable) = (GroupId(text(&self.name)), true);
+            (it.group_id, it.require_stable) = (GroupId(text(&self.group_name)), true);
         });
-        let known = self.sim.world().checks.transactions.furthest(&self.name).map(|(_, it)| it);
+        let known = self.sim.world().checks.transactions.furthest(&self.group_name).map(|(_, it)| it);
         let answer = self.group.call(&request, 7, |it| match it.error_code {
             0 => it.topics[0].partitions[0].error_code,
             code => code,
@@ -138,12 +167,12 @@ impl TransactionalProducer {
         if read.is_none()
             && checks
                 .transactions
-                .first_offset_sent_ms(&self.name)
+                .first_offset_sent_ms(&self.group_name)
                 .is_some_and(|sent_ms| checks.ledger.may_forget_commit(input, sent_ms))
         {
             return Err(());
         }
-        checks.transactions.read_offset(&self.name, read, known.map(|it| it.offset));
+        checks.transactions.read_offset(&self.group_name, read, known.map(|it| it.offset));
         Ok(read)
     }
 
@@ -264,9 +293,10 @@ impl TransactionalProducer {
         after: Position,
         inputs: Offset,
     ) -> Result<Position, ResponseError> {
-        let (me, group) = (self.me(), GroupId(text(&self.name)));
+        let (me, group) = (self.me(), GroupId(text(&self.group_name)));
         let (offset, sent_ms) = (after.map_or(0, |(_, offset)| offset) + inputs, self.sim.world().unix_ms());
-        let progress = Progress { group: self.name.clone(), after: after.map(|(id, _)| id), offset, sent_ms };
+        let progress =
+            Progress { group: self.group_name.clone(), after: after.map(|(id, _)| id), offset, sent_ms };
         self.sim.world().checks.transactions.send_offset(self.transaction, progress);
         if self.flow == Flow::Explicit {
             let request = of(|it: &mut AddOffsetsToTxnRequest| {
@@ -278,6 +308,10 @@ impl TransactionalProducer {
         let request = of(|it: &mut TxnOffsetCommitRequest| {
             (it.transactional_id, it.group_id) = (self.id(), group);
             (it.producer_id, it.producer_epoch) = (me.id.into(), me.epoch);
+            if let Some(member) = self.member.clone() {
+                ((it.member_id, it.generation_id_or_member_epoch), it.group_instance_id) =
+                    (member, Some(text(INSTANCE)));
+            }
             let topic = add(&mut it.topics);
             topic.name = input.topic_name();
             let position = add(&mut topic.partitions);
