@@ -103,4 +103,5 @@ pub enum Record {
     /// An operator has said that the copied folders from which the cluster has started are no backups.
     DisksMoved,
     Tiering(Box<crate::TierChange>),
+    TopicMirrored(TopicId, Box<crate::Mirror>),
 }

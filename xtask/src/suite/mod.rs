@@ -42,6 +42,7 @@ pub fn long() -> Result<()> {
         fresh::fresh(&[]),
         catalogue::audit("").and_then(|mut audit| run(&mut audit)),
         run(&mut catalogue::python("lab/storm/storm target/release/shoal --minutes 30")),
+        crate::old_clusters(),
         plant::plant(&[]),
     ])
 }

@@ -2,9 +2,11 @@
 
 mod acl;
 mod adopt;
+mod backup;
 mod bench;
 mod broker;
 mod consume;
+mod copying;
 mod demo;
 mod drain;
 mod events;
@@ -13,6 +15,7 @@ mod gone;
 mod group;
 mod init;
 mod losses;
+mod mirror;
 mod produce;
 mod quota;
 mod raise_version;
@@ -79,6 +82,14 @@ pub enum Command {
     ForceLeader(force_leader::Args),
     /// Show what may have been lost, read records that were set aside, and end the alarm
     Losses(losses::Args),
+    /// Copy Kafka or another Shoal into this cluster, with every offset kept, and follow it
+    #[command(after_help = mirror::EXAMPLES)]
+    Mirror(Box<mirror::Args>),
+    /// Copy the running cluster into a folder or an object store
+    #[command(after_help = backup::EXAMPLES)]
+    Backup(Box<backup::BackupArgs>),
+    /// Fill a new cluster from a backup, or bring single topics back
+    Restore(Box<backup::RestoreArgs>),
     /// Put load on any Kafka-protocol cluster, time it, and check every record
     Bench(bench::Args),
     /// Print completions for your shell, as in `source <(shoal completions bash)`
@@ -121,6 +132,9 @@ impl Command {
             Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
             Self::Losses(args) => losses::run(args),
+            Self::Mirror(args) => mirror::run(*args),
+            Self::Backup(args) => backup::back_up(*args),
+            Self::Restore(args) => backup::restore(*args),
             Self::Bench(args) => bench::run(args),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -71,9 +71,10 @@ enum Gathered {
 impl Progress {
     pub fn configure(&mut self, config: &TopicConfig) {
         let local = config.local_retention();
-        let wait = LONGEST_WAIT.min(local.segment_age).min(local.max_age.unwrap_or(Duration::MAX));
-        let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
-        self.limits = uploads.then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
+        let wait =
+            LONGEST_WAIT.min(config.retention.segment_age).min(local.max_age.unwrap_or(Duration::MAX) / 2);
+        self.limits =
+            (!config.tiering.is_paused).then_some((OBJECT_BYTES.get().min(local.segment_bytes), wait));
     }
 }
 

@@ -5,7 +5,7 @@ mod access;
 mod admin;
 mod answer;
 mod groups;
-mod kafka;
+pub mod kafka;
 mod probe;
 mod quotas;
 mod records;
