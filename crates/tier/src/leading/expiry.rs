@@ -93,8 +93,8 @@ impl Led {
         }
     }
 
-    /// Returns how long it is until age takes more.
-    pub(super) fn review_expiry(&mut self, log: &Log, time: ClusterTime) -> Option<Duration> {
+    /// Returns how long it is until age takes more. Retention waits for open transactions, unless a replica's disk `is_full`.
+    pub(super) fn review_expiry(&mut self, log: &Log, is_full: bool, time: ClusterTime) -> Option<Duration> {
         let mut retention = self.limits()?;
         let oldest = self.expiry.oldest.filter(|it| self.wanted.start < it.until);
         let oldest_left = oldest.and_then(|it| self.time_left(log, time, &it));
@@ -110,13 +110,14 @@ impl Led {
             retention.max_age.take_if(|_| remote_left.is_some());
         }
         let (local, local_left) = log.expired_before(&retention, time);
-        if log.start() < local.min(log.committed()) {
-            start = start.max(local.min(log.committed()));
+        let furthest = if is_full { log.committed() } else { log.last_stable() };
+        if log.start() < local.min(furthest) {
+            start = start.max(local.min(furthest));
         }
         if self.wanted.start < start {
             self.expiry.find(start, time);
         }
-        let uncommitted = (log.committed() < local).then_some(Duration::ZERO);
+        let uncommitted = (furthest < local).then_some(Duration::ZERO);
         [oldest_left, remote_left, local_left, uncommitted].into_iter().flatten().min()
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
-use shoal_metadata::{BadObject, Image, Tier, TierProposal, Topic};
+use shoal_metadata::{BadObject, BrokerState, Image, Tier, TierProposal, Topic};
 use shoal_storage::{Log, Store};
 
 use self::expiry::Expiry;
@@ -175,7 +175,7 @@ impl Leading {
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, lanes: Option<&mut Lanes>) {
         let time = store.timekeeper().time(now);
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
-            self.review(now.at, time, store);
+            self.review(now.at, time, image, store);
         }
         let Some(lanes) = lanes else { return };
         self.uploads.poll(now, &mut self.led, image, store, lanes);
@@ -201,7 +201,7 @@ impl Leading {
         }
     }
 
-    fn review(&mut self, now: Moment, time: ClusterTime, store: &Store) {
+    fn review(&mut self, now: Moment, time: ClusterTime, image: &Image, store: &Store) {
         let (mut rest, mut changed) = (LONGEST_REST, Vec::new());
         self.bytes_not_uploaded = 0;
         for (&id, led) in &mut self.led {
@@ -214,7 +214,10 @@ impl Leading {
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
             let upload_in = self.uploads.review(now, time, id, led, log);
-            let (expiry_in, clock_in) = (led.review_expiry(log, time), led.time_until_clock_is_due(time));
+            let mut replicas = image.partition(id).into_iter().flat_map(|it| it.brokers());
+            let is_full = replicas.any(|broker| image.broker_state(broker) == Some(BrokerState::Full));
+            let (expiry_in, clock_in) =
+                (led.review_expiry(log, is_full, time), led.time_until_clock_is_due(time));
             self.unconfirmed.extend(led.expiry.is_found().then_some(id));
             changed.extend((clock_in == Some(Duration::ZERO)).then_some(id));
             rest = [upload_in, expiry_in, clock_in].into_iter().flatten().fold(rest, Duration::min);
