@@ -217,3 +217,14 @@ fn a_log_that_forgets_a_last_marker_says_so_and_keeps_those_of_open_transactions
     assert_eq!((transactions.last_markers().len(), transactions.last_number(0)), (257, 1));
     assert!(transactions.may_have_forgotten(1, 3));
 }
+
+#[test]
+fn a_copy_that_begins_at_a_later_start_knows_what_was_open_there_and_the_markers_before() {
+    let mut rig = Rig::new(keep_all());
+    end(&mut rig, 1, true);
+    write(&mut rig, Some(0), 0, Some(0));
+    write(&mut rig, None, 0, Some(0));
+    rig.commit_all();
+    rig.store.raise_start(P, 2);
+    assert_eq!(copy_of(&mut rig, false).log().transactions(), rig.log().transactions());
+}
