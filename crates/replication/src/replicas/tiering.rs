@@ -1,6 +1,6 @@
 //! Passes inputs to [tiered storage](shoal_tier), and keeps each log in step with its tier.
 
-use shoal_base::{Now, PartitionId, mark};
+use shoal_base::{Now, PartitionId};
 use shoal_metadata::{Partition, Request};
 use shoal_tier::{self as tier, Counts, Done, Shortfall};
 
@@ -38,10 +38,8 @@ impl Replicas {
             tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
         match (shortfall, self.roles.get(&id)) {
             (Some(shortfall), None) => return shortfall.make_up(&mut cx.store, id),
-            (Some(_), Some(Role::Leader(_))) if !cx.is_reverted => {
-                mark!("replication: a leader has forgotten records that it has uploaded");
-                cx.note_reverted(id);
-            }
+            // It has forgotten records that it had uploaded itself.
+            (Some(_), Some(Role::Leader(_))) if !cx.is_reverted => cx.note_reverted(id),
             _ => {}
         }
         true

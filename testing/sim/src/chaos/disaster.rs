@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_metadata::Request;
 use tracing::info;
 
 use super::load::Crowd;
@@ -100,6 +101,7 @@ impl Disaster<'_> {
         let sim = self.sim;
         let (crowd, mut old_disks) = self.write_and_back_up().await;
         sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.brokers().into_iter().for_each(|broker| sim.lose_requests(broker, |_| false));
         crowd.disperse(sim);
         let mut survivors = Survivors::of(sim, &self.partitions);
         let is_restored = matches!(self.kind, Kind::CopiedLogs | Kind::LongOutdatedLogs);
@@ -134,6 +136,12 @@ impl Disaster<'_> {
         }
         sim.heal();
         sim.force_leaders_and_settle().await;
+        if self.topic.config.iter().any(|(name, _)| *name == "remote.storage.enable") {
+            for partition in &self.partitions {
+                sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
+            }
+            sim.sleep(secs(6)).await;
+        }
 
         let knows_what_is_blank = matches!(
             self.kind,
@@ -161,6 +169,13 @@ impl Disaster<'_> {
         }
         if self.kind == Kind::LongOutdatedLogs {
             sim.sleep(TIME_TO_OUTDATE).await;
+        }
+        // Uploads that are never recorded then hold records that are about to be lost.
+        if sim.image().tiers.store.is_some() && self.dice.chance(0.6) {
+            sim.brokers()
+                .into_iter()
+                .for_each(|it| sim.lose_requests(it, |it| matches!(it, Request::Tiering(_))));
+            sim.sleep(secs(3)).await;
         }
         // It may miss writes, or that its replica is removed.
         if self.dice.chance(0.5) {

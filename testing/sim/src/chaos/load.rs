@@ -81,13 +81,7 @@ impl Load {
                         crowd.keep_bookmark(&sim, partition, pace);
                     }
                 }
-                if sim.world().setup.has_object_store {
-                    let name = topic.name.clone();
-                    crowd
-                        .readers
-                        .borrow_mut()
-                        .push(sim.spawn(async move |sim| super::tiers::enable(&sim, &name).await));
-                }
+                crowd.tier(&sim, &topic.name);
             }
             if has_groups {
                 crowd.seats.get_or_init(|| Seats::fill(&sim, partitions.clone()));
@@ -191,6 +185,16 @@ impl Crowd {
         if sim.roll(|dice| dice.chance(0.7)) {
             let partition = partition.clone();
             self.readers.borrow_mut().push(sim.spawn(async move |sim| consume(&sim, &partition).await));
+        }
+    }
+
+    /// If the brokers have an object store.
+    pub fn tier(&self, sim: &Sim, topic: &str) {
+        if sim.world().setup.has_object_store {
+            let topic = topic.to_owned();
+            self.readers
+                .borrow_mut()
+                .push(sim.spawn(async move |sim| super::tiers::enable(&sim, &topic).await));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{Offset, PartitionId};
+use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use uuid::Uuid;
 
 use crate::promise::broken;
@@ -41,6 +41,20 @@ impl World {
         let bad = self.checks.order.newest.tiers.bad_objects.get_min();
         if let Some((id, bad)) = bad.filter(|_| !self.bucket.has_bad_objects && !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "no object was harmed, but an alarm says that {} in {id}", bad[0]);
+        }
+    }
+
+    /// No object stands in for other records that the leader's log once had at its offsets.
+    pub fn check_epochs_served(&self, leader: BrokerId, partition: &TopicPartition, batches: &[Batch]) {
+        let log = || self.process(leader)?.data.replicas().log(self.id_of(partition)?);
+        for header in batches.iter().map(Batch::header) {
+            let (last, epoch) = (header.end_offset() - 1, header.leader_epoch());
+            if let Some(known) = log().and_then(|log| log.epoch_at(last)).filter(|&known| known != epoch) {
+                broken!(
+                    Offsets,
+                    "offset {last} of {partition} is of epoch {known}, and served as of {epoch}"
+                );
+            }
         }
     }
 

@@ -179,6 +179,7 @@ impl Sim {
                 Ok(answer) => {
                     let mut records = answer.records.unwrap_or_default();
                     batches.extend(std::iter::from_fn(|| Batch::split_from(&mut records).ok()));
+                    self.world().check_epochs_served(leader, partition, &batches);
                 }
                 Err(Trouble::Refused(ResponseError::OffsetOutOfRange)) => return batches,
                 Err(_) => self.sleep(ms(100)).await,

@@ -123,6 +123,25 @@ fn objects_that_old_metadata_does_not_know_are_found_again() {
 }
 
 #[test]
+fn a_lone_leader_that_is_reverted_with_its_memory_uses_no_uploaded_offset_again() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        let snapshot = sim.copy_disks(A);
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        let before = sim.fetch_remote_batches(&partition).await;
+        sim.waive("t");
+        sim.revert(&snapshot);
+        sim.sleep(secs(8)).await;
+        _ = sim.force_leader(&partition).await;
+        sim.settle().await;
+        sim.scribble(&partition, 1).await;
+        assert_eq!(sim.log_of(A, &partition).map(|log| log.end), Some(11));
+        assert_eq!(sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await[..10], before);
+    });
+}
+
+#[test]
 fn a_topic_that_had_deleted_records_is_tiered_from_its_start() {
     apart_on(with_store(8), async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;

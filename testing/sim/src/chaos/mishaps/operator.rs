@@ -59,6 +59,7 @@ impl Blow {
         let topic = draw_topic(&mut self.dice, name, self.min_copies);
         let (guests, partitions) = (Rc::<Crowd>::default(), self.sim.create_topic(&topic).await);
         partitions.iter().for_each(|partition| guests.gather_at(&self.sim, partition, ms(100)));
+        guests.tier(&self.sim, &topic.name);
         meanwhile(self, &partitions[0]).await;
         self.sim.delete_topic(&topic.name).await;
         self.sim.sleep(ms(200)).await;
