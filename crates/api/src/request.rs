@@ -18,6 +18,8 @@ use crate::table;
 /// What any request takes in memory, however short it is. With this, limits on bytes bound numbers too.
 const OVERHEAD_BYTES: usize = 1024;
 
+const ABOUT_RECORDS: [ApiKey; 2] = [ApiKey::Produce, ApiKey::Fetch];
+
 pub struct Request {
     pub(crate) header: Header,
     pub(crate) handler: Box<dyn Handler>,
@@ -46,6 +48,9 @@ pub(crate) struct Unparsed<'a> {
 }
 
 impl Request {
+    /// See [`Self::is_quick_to_parse`].
+    pub const LARGEST_QUICK_FRAME: usize = 2 << 20;
+
     /// Decodes a frame, given without its length, and checks any records in it.
     pub fn parse(frame: Bytes) -> Result<Self, Malformed> {
         Self::parse_with(&frame, &|part| frame.slice_ref(part), &|| false)
@@ -131,7 +136,17 @@ impl Request {
     /// Records are only checked and copied, while every few bytes of another request become a field.
     pub fn is_quick_to_parse(frame: &[u8]) -> bool {
         let is_produce = frame.starts_with(&(ApiKey::Produce as i16).to_be_bytes());
-        frame.len() <= if is_produce { 2 << 20 } else { 256 << 10 }
+        frame.len() <= if is_produce { Self::LARGEST_QUICK_FRAME } else { 256 << 10 }
+    }
+
+    /// Whether it is a write or a fetch. No rule for those needs to know the state of their socket exactly.
+    pub fn is_about_records(&self) -> bool {
+        ABOUT_RECORDS.contains(&self.header.key)
+    }
+
+    /// The same, of a frame.
+    pub fn is_frame_about_records(frame: &[u8]) -> bool {
+        ABOUT_RECORDS.iter().any(|&key| frame.starts_with(&(key as i16).to_be_bytes()))
     }
 
     /// Whether a frame is a write that wants no answer, without a look at its records.

@@ -287,9 +287,9 @@ impl DataPlane {
         self.api.recompression(connection, request, self.replicas.image())
     }
 
-    /// The driver has given socket work to another thread. This is only counted.
-    pub fn note_socket_job(&mut self) {
-        self.modes.socket_jobs += 1;
+    /// The driver has given socket work to other threads. This is only counted.
+    pub fn note_socket_jobs(&mut self, count: usize) {
+        self.modes.socket_jobs += count as u64;
     }
 
     pub fn replicas(&self) -> &Replicas {

@@ -22,7 +22,8 @@ pub use control::{
 };
 pub use data::{DataInput, DataOutput, DataPlane};
 pub use scheduler::{
-    ClientLimits, Driver, Incoming, Lap, ParseJob, Parsed, Pressure, Scheduler, Socket, Tenant, line_of,
+    ClientLimits, Driver, FairQueue, Incoming, Key, Lap, ParseJob, Parsed, Pressure, Priority, Scheduler,
+    Socket, Tenant, TenantId, line_of,
 };
 pub use shoal_api::{
     ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Recompression, Request,

@@ -8,8 +8,8 @@ use shoal_node::{ControlInput, DataInput, Parsed};
 use shoal_status::Sample;
 
 use crate::Error;
-use crate::data::Connection;
-use crate::net::{Loan, Stream};
+use crate::data::Reports;
+use crate::net::Stream;
 use crate::peer::Channel;
 use crate::tls_acceptor::Permit;
 
@@ -36,9 +36,8 @@ pub enum DataMail {
     Bulk(Box<Channel>, Option<SocketAddr>),
     /// From the TLS acceptor.
     Client(Stream, SocketAddr, crate::listeners::Terms, Permit),
-    /// Back from a socket thread.
-    LentClients(Loan<Connection>),
-    LentLinks(Loan<Channel>),
+    /// From an I/O thread.
+    Reports(Box<Reports>),
     /// Send what is queued, and end.
     Stop {
         until: Moment,

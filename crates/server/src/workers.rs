@@ -35,32 +35,8 @@ impl Workers {
     }
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
-        self.add(Box::new(work), VecDeque::push_back);
-    }
-
-    /// The same, but ahead of all the work that waits.
-    pub fn run_first(&self, work: impl FnOnce() + Send + 'static) {
-        self.add(Box::new(work), VecDeque::push_front);
-    }
-
-    /// Does work on this thread that no worker is free for. Returns whether there was any.
-    pub fn run_one_here(&self) -> bool {
         let mut state = self.0.state();
-        let is_spare = state.queue.len() > state.asleep;
-        let work = state.queue.pop_front_if(|_| is_spare);
-        drop(state);
-        work.map(|work| work()).is_some()
-    }
-
-    /// Whether more work waits than all the threads could begin at once, beyond what those asleep will take.
-    pub fn are_behind(&self) -> bool {
-        let state = self.0.state();
-        state.queue.len() > state.asleep + self.0.max_threads
-    }
-
-    fn add(&self, work: Work, push: fn(&mut VecDeque<Work>, Work)) {
-        let mut state = self.0.state();
-        push(&mut state.queue, work);
+        state.queue.push_back(Box::new(work));
         let must_wake = state.asleep >= state.queue.len();
         let must_hire = state.queue.len() > state.asleep && state.threads < self.0.max_threads;
         state.threads += usize::from(must_hire);

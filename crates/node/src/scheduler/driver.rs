@@ -13,7 +13,11 @@ pub trait Socket {
     fn address(&self) -> IpAddr;
     /// Whether [`Driver::take`] or [`Driver::read`] might find something.
     fn has_input(&self) -> bool;
-    /// Another thread has it for now.
+    /// Another thread reads and writes it, so that costs the data thread nothing.
+    fn is_away(&self) -> bool {
+        false
+    }
+    /// It is on its way back from there, and nothing is known of it meanwhile.
     fn is_lent(&self) -> bool;
     /// The client will send no more, though some of what it sent may be unread.
     fn has_hung_up(&self) -> bool;
@@ -66,7 +70,7 @@ pub struct Lap {
 pub trait Driver<S> {
     /// A hint that its requests will soon be handled.
     fn expect(&self, _: ConnectionId) {}
-    /// Reads once, or lends the socket to a thread that will.
+    /// Reads once, or lets the thread that has the socket go on reading.
     fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
     /// The oldest request that has been read whole.
     fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;

@@ -40,13 +40,13 @@ use slab::Slab;
 
 use self::connection::{Connection, Resource, State};
 pub use self::driver::{Driver, Incoming, Lap, Socket};
-use self::fair_queue::{FairQueue, Key, Priority};
+pub use self::fair_queue::{FairQueue, Key, Priority};
 use self::light::LightRate;
 pub use self::parsing::{ParseJob, Parsed};
 pub use self::room::Pressure;
 use self::room::Room;
-pub use self::tenants::{Tenant, line_of};
-use self::tenants::{TenantId, Tenants};
+use self::tenants::Tenants;
+pub use self::tenants::{Tenant, TenantId, line_of};
 
 /// The cost of a request with one small record.
 const SMALL_REQUEST: usize = 1536;
@@ -199,6 +199,14 @@ impl<S: Socket> Scheduler<S> {
 
     pub fn socket(&self, id: ConnectionId) -> Option<&S> {
         Some(&self.connections[*self.slots.get(&id)?].socket)
+    }
+
+    pub fn tenant(&self, id: ConnectionId) -> Option<TenantId> {
+        Some(self.connections[*self.slots.get(&id)?].tenant)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ConnectionId> {
+        self.connections.iter().map(|(_, connection)| connection.id)
     }
 
     /// A hint that these will soon be changed. Hints that are given together wait for memory together.

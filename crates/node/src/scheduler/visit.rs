@@ -86,7 +86,10 @@ impl<S: Socket> Scheduler<S> {
             driver.expect(self.connections[key.slot].id);
             let outcome = self.visit(now, key, is_called, driver);
             let Lap { here, elsewhere } = driver.lap(&mut self.connections[key.slot].socket);
-            self.charge(now, key, here + OVERHEAD, elsewhere);
+            match self.connections[key.slot].socket.is_away() {
+                true => self.charge(now, key, here, elsewhere + OVERHEAD),
+                false => self.charge(now, key, here + OVERHEAD, elsewhere),
+            }
             match outcome {
                 Ok(()) => self.settle(now, key.slot),
                 Err(why) => self.disconnect(self.connections[key.slot].id, why, driver),

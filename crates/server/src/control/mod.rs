@@ -10,7 +10,7 @@ mod peers;
 mod probes;
 mod reception;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

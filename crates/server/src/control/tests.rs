@@ -11,7 +11,8 @@ use shoal_node::{ControlInput, DataInput, Knock};
 use super::{PeerPort, Peers, Reception};
 use crate::events::Reactor;
 use crate::mail::DataMail;
-use crate::net::{Lend, Port, Scratch};
+use crate::net::{Port, Scratch};
+use crate::peer::Channel;
 use crate::peer::{Arrival, Channels};
 use crate::{Secret, clock};
 
@@ -220,46 +221,18 @@ fn strangers_are_thrown_out_whether_they_babble_or_keep_silent() {
     assert_eq!(b.messages(), ["hello"]);
 }
 
-/// Both ends of a new link, in one set of channels that takes frames of 100 bytes.
-fn linked(a: &mut Broker, b: &mut Broker) -> (Reactor<()>, Channels, [u64; 2]) {
+fn ends_of_link(a: &mut Broker, b: &mut Broker) -> [Channel; 2] {
     a.peers.dial_link(clock::moment(), b.address);
     run([&mut *a, &mut *b], |[a, b]| a.for_data.len() + b.for_data.len() == 2);
-    let (reactor, mut links) = (Reactor::<()>::new().unwrap(), Channels::new(100));
-    let ends = [(a.for_data.pop(), Some(b.address)), (b.for_data.pop(), None)].map(|(mail, expected)| {
+    [(a.for_data.pop(), Some(b.address)), (b.for_data.pop(), None)].map(|(mail, expected)| {
         let Some(DataMail::Link(channel, dialled)) = mail else { panic!("no link") };
         assert_eq!(dialled, expected);
-        links.add(reactor.registry(), *channel).unwrap()
-    });
-    (reactor, links, ends)
+        *channel
+    })
 }
 
-#[test]
-fn a_link_that_is_lent_keeps_its_frames_in_order_also_when_it_is_closed_meanwhile() {
-    let (mut reactor, mut links, [from, to]) = linked(&mut Broker::new(), &mut Broker::new());
-    let (mut arrivals, mut scratch) = (Vec::new(), Scratch::default());
-    let frame = |number: u8| Bytes::from(vec![number]);
-    let give_up = clock::moment() + Duration::from_secs(60);
-    for number in (0..20).chain(std::iter::repeat(20)) {
-        let loans = links.lend(clock::moment(), Lend::ReadersAndWriters, 1);
-        assert!(!loans.is_empty() || !(1..20).contains(&number));
-        links.send(from, &frame(2 * number).into());
-        links.send(from, &frame(2 * number + 1).into());
-        if number == 19 {
-            links.close(from);
-        }
-        reactor.wait(Some(clock::moment()), &mut Vec::new());
-        reactor.events().for_each(|(_, id, event)| links.note(id, event));
-        for mut loan in loans {
-            loan.run(&mut scratch);
-            links.take_back(loan);
-        }
-        links.read(&mut scratch, |id, arrival| arrivals.push((id, arrival)));
-        if arrivals.last() == Some(&(to, Arrival::End)) || clock::moment() > give_up {
-            break;
-        }
-    }
-    let expected = (0..40).map(|number| Arrival::Frame(frame(number))).chain([Arrival::End]);
-    assert_eq!(arrivals, expected.map(|arrival| (to, arrival)).collect::<Vec<_>>());
+pub fn link_ends() -> [Channel; 2] {
+    ends_of_link(&mut Broker::new(), &mut Broker::new())
 }
 
 #[test]
@@ -271,7 +244,8 @@ fn a_dial_for_data_ends_in_a_link_at_both_data_threads_or_in_a_failure() {
         assert!(matches!(a.for_data.pop(), Some(DataMail::Input(DataInput::DialFailed(at))) if at == to));
     }
 
-    let (mut reactor, mut links, [from, to]) = linked(&mut a, &mut b);
+    let (mut reactor, mut links) = (Reactor::<()>::new().unwrap(), Channels::new(100));
+    let [from, to] = ends_of_link(&mut a, &mut b).map(|end| links.add(reactor.registry(), end).unwrap());
     links.send(from, &Bytes::from("records").into());
     links.send(from, &Bytes::from(vec![0; 101]).into());
     let mut arrivals = Vec::new();

@@ -1,56 +1,190 @@
-//! A client's socket as the scheduler sees it, whether that is here or lent to a socket thread.
+//! A client's socket as the scheduler sees it, whether that is here or on an [I/O thread](super::io_threads).
 
+use std::collections::VecDeque;
+use std::io;
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
-use shoal_base::Moment;
-use shoal_node::Socket;
+use mio::Registry;
+use shoal_base::{Frame, Moment};
+use shoal_node::{ConnectionId, Incoming, Request, Socket, TenantId};
 
 use super::connection::Connection;
-use crate::net::{Slot, Stream};
+use super::io_threads::{IoThreads, Order, Reading, Status};
+use crate::net::{Readiness, Scratch, Stream};
 
 pub struct Client {
-    pub connection: Slot<Connection>,
-    /// What the connection held, and had yet to write, when it was last lent.
-    lent_bytes: usize,
-    lent_unwritten_bytes: usize,
+    place: Place,
+    /// What an I/O thread has parsed, oldest first. It comes before all that is still in the connection.
+    ahead: VecDeque<Request>,
+    ahead_bytes: usize,
+    /// How long I/O threads have taken to parse, until the scheduler charges for that.
+    pub time_ahead: Duration,
     pub address: SocketAddr,
-    pub moved_at: Moment,
-    /// The pool took long over its last request.
+    moved_at: Moment,
+    /// Its last request took long to parse, so the next probably does too.
     pub was_costly: bool,
+    /// Its last request was one that an I/O thread would have taken.
+    is_streaming: bool,
     /// It is on the list of those that this turn will write to.
     is_listed: bool,
+}
+
+enum Place {
+    Here(Connection),
+    Away(Away),
+}
+
+struct Away {
+    thread: usize,
+    status: Status,
+    /// The bytes of all the replies that it has had there, or that are in `unsent`.
+    sent: u64,
+    /// Present once it has been recalled. These must follow what its thread was given.
+    unsent: Option<Vec<Frame>>,
+}
+
+impl Away {
+    fn unreported_bytes(&self) -> usize {
+        (self.sent - self.status.received) as usize
+    }
 }
 
 impl Client {
     pub fn new(now: Moment, stream: Stream, address: SocketAddr) -> Self {
         Self {
-            connection: Slot::new(Connection::new(stream)),
-            lent_bytes: 0,
-            lent_unwritten_bytes: 0,
+            place: Place::Here(Connection::new(stream)),
+            ahead: VecDeque::new(),
+            ahead_bytes: 0,
+            time_ahead: Duration::ZERO,
             address,
             moved_at: now,
             was_costly: false,
+            is_streaming: false,
             is_listed: false,
         }
     }
 
-    pub fn lend(&mut self) -> Connection {
-        let connection = self.connection.lend();
-        self.lent_bytes = connection.held_bytes();
-        self.lent_unwritten_bytes = connection.framed.unwritten_bytes();
-        connection
+    fn here(&self) -> Option<&Connection> {
+        if let Place::Here(connection) = &self.place { Some(connection) } else { None }
     }
 
-    pub fn take_back(&mut self, now: Moment, connection: Connection) {
-        if connection.framed.unwritten_bytes() < self.lent_unwritten_bytes {
-            self.moved_at = now;
+    pub fn note(&mut self, readiness: Readiness) {
+        if let Place::Here(connection) = &mut self.place {
+            connection.note(readiness);
         }
-        self.connection.take_back(connection);
+    }
+
+    pub fn read(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        scratch: &mut Scratch,
+        threads: &mut IoThreads,
+    ) -> io::Result<()> {
+        self.moved_at = now;
+        match &mut self.place {
+            Place::Here(connection) => connection.read(scratch),
+            Place::Away(Away { thread, status, .. }) => {
+                status.reading = Reading::On;
+                threads.orders(*thread).list.push(Order::Resume(id));
+                Ok(())
+            }
+        }
+    }
+
+    pub fn take(&mut self, is_stranger: bool) -> io::Result<Option<Incoming>> {
+        if let Some(request) = self.ahead.pop_front() {
+            self.ahead_bytes -= request.memory();
+            return Ok(Some(Incoming::Request(request)));
+        }
+        let Place::Here(connection) = &mut self.place else { return Ok(None) };
+        let was_costly = connection.framed.has_frame() && mem::take(&mut self.was_costly);
+        let incoming = connection.take(is_stranger, was_costly)?;
+        if let Some(incoming) = &incoming {
+            self.is_streaming =
+                matches!(incoming, Incoming::Request(it) if it.is_about_records() && !was_costly);
+        }
+        Ok(incoming)
+    }
+
+    /// Only queues the frame.
+    pub fn send(&mut self, id: ConnectionId, frame: Frame, threads: &mut IoThreads) {
+        match &mut self.place {
+            Place::Here(connection) => connection.framed.send(frame),
+            Place::Away(Away { thread, sent, unsent: None, .. }) => {
+                *sent += threads.orders(*thread).reply(id, frame) as u64
+            }
+            Place::Away(Away { sent, unsent: Some(unsent), .. }) => {
+                *sent += frame.len() as u64;
+                unsent.push(frame);
+            }
+        }
+    }
+
+    /// Whether it is here, and an I/O thread would probably keep it.
+    pub fn may_leave(&self) -> bool {
+        self.is_streaming && !self.was_costly && self.here().is_some_and(Connection::is_sound)
+    }
+
+    pub fn leave(
+        &mut self,
+        id: ConnectionId,
+        tenant: TenantId,
+        thread: usize,
+        registry: &Registry,
+        threads: &mut IoThreads,
+    ) {
+        let status = Status::of(self.here().expect("it may leave"));
+        let away = Place::Away(Away { thread, status, sent: 0, unsent: None });
+        let Place::Here(mut connection) = mem::replace(&mut self.place, away) else {
+            unreachable!("it was here")
+        };
+        connection.deregister(registry);
+        threads.orders(thread).list.push(Order::AdoptClient(id, tenant, Box::new(connection)));
+    }
+
+    /// Recalls it if its thread has stopped, or is the wrong one for the present load.
+    pub fn handle_status(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        status: Status,
+        requests: impl Iterator<Item = Request>,
+        threads: &mut IoThreads,
+    ) {
+        let Place::Away(away) = &mut self.place else {
+            unreachable!("its return is the last that is said of it")
+        };
+        self.ahead.extend(requests.inspect(|request| self.ahead_bytes += request.memory()));
+        (away.status, self.moved_at) = (status, now);
+        self.time_ahead += status.parse_time;
+        self.was_costly |= status.reading == Reading::TooCostly;
+        let has_stopped = matches!(status.reading, Reading::Stopped | Reading::TooCostly);
+        self.is_streaming &= !has_stopped;
+        if has_stopped || status.unwritten_bytes == 0 && threads.place_of_client(id.0) != Some(away.thread) {
+            self.recall(id, threads);
+        }
+    }
+
+    pub fn recall(&mut self, id: ConnectionId, threads: &mut IoThreads) {
+        if let Place::Away(Away { thread, unsent: unsent @ None, .. }) = &mut self.place {
+            *unsent = Some(Vec::new());
+            threads.orders(*thread).list.push(Order::RecallClient(id));
+        }
+    }
+
+    pub fn take_back(&mut self, mut connection: Connection) {
+        let Place::Away(Away { unsent: Some(unsent), .. }) = &mut self.place else {
+            unreachable!("a connection comes back only when it is recalled")
+        };
+        unsent.drain(..).for_each(|frame| connection.framed.send(frame));
+        self.place = Place::Here(connection);
     }
 
     pub fn bytes_to_write(&self) -> Option<usize> {
-        self.connection.get()?.framed.bytes_to_write()
+        self.here()?.framed.bytes_to_write()
     }
 
     /// Whether it must now be put on the list of those to be flushed. It says so once for each flush.
@@ -60,7 +194,7 @@ impl Client {
 
     pub fn flush(&mut self, now: Moment) {
         self.is_listed = false;
-        let Some(Connection { framed, .. }) = self.connection.get_mut() else { return };
+        let Place::Here(Connection { framed, .. }) = &mut self.place else { return };
         let unwritten = framed.unwritten_bytes();
         framed.flush();
         if framed.unwritten_bytes() < unwritten {
@@ -75,34 +209,46 @@ impl Socket for Client {
     }
 
     fn has_input(&self) -> bool {
-        self.connection.get().is_some_and(|here| here.framed.stream.is_readable() || here.has_request())
+        match &self.place {
+            Place::Here(connection) => !self.ahead.is_empty() || connection.has_input(),
+            Place::Away(Away { unsent: Some(_), .. }) => false,
+            Place::Away(Away { status, .. }) => !self.ahead.is_empty() || status.reading == Reading::Paused,
+        }
+    }
+
+    fn is_away(&self) -> bool {
+        self.here().is_none()
     }
 
     fn is_lent(&self) -> bool {
-        self.connection.get().is_none()
+        matches!(self.place, Place::Away(Away { unsent: Some(_), .. }))
     }
 
     fn has_hung_up(&self) -> bool {
-        self.connection.get().is_some_and(|here| here.framed.stream.has_hung_up())
+        self.here().is_some_and(|here| here.framed.stream.has_hung_up())
     }
 
     fn is_broken(&self) -> bool {
-        self.connection.get().is_some_and(|here| here.framed.stream.is_broken())
+        self.here().is_some_and(|here| here.framed.stream.is_broken())
     }
 
     fn is_acknowledged(&self) -> bool {
-        self.unwritten_bytes() == 0
-            && self.connection.get().is_some_and(|here| here.framed.stream.is_acknowledged())
+        self.unwritten_bytes() == 0 && self.here().is_some_and(|here| here.framed.stream.is_acknowledged())
     }
 
     fn unwritten_bytes(&self) -> usize {
-        let sent =
-            self.connection.get().map_or(self.lent_unwritten_bytes, |here| here.framed.unwritten_bytes());
-        sent + self.connection.unsent_bytes()
+        match &self.place {
+            Place::Here(connection) => connection.framed.unwritten_bytes(),
+            Place::Away(away) => away.status.unwritten_bytes + away.unreported_bytes(),
+        }
     }
 
     fn held_bytes(&self) -> usize {
-        self.connection.get().map_or(self.lent_bytes, Connection::held_bytes) + self.connection.unsent_bytes()
+        self.ahead_bytes
+            + match &self.place {
+                Place::Here(connection) => connection.framed.held_bytes(),
+                Place::Away(away) => away.status.held_bytes + away.unreported_bytes(),
+            }
     }
 
     fn moved_at(&self) -> Moment {

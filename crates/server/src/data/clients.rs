@@ -16,12 +16,16 @@ use shoal_node::{
 
 use super::client::Client;
 use super::connection::{ALLOWANCE, Connection};
+use super::io_threads::{IoThreads, Reports};
 use super::parse_pool::ParsePool;
 use crate::clock::{self, Stopwatch};
 use crate::events::Source;
 use crate::listeners::Terms;
 use crate::log_throttle::LogThrottle;
-use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
+use crate::net::{Readiness, Scratch, Stream};
+
+/// Producers would wait behind such a write, so an I/O thread makes it even for a broker that is not busy.
+const LONG_WRITE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -38,6 +42,7 @@ impl Limits {
 /// Where requests go. Tests take the data plane's place.
 pub trait Plane {
     fn expect(&self, _: ConnectionId) {}
+    fn expect_requests(&self, _: &[Request]) {}
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
@@ -46,6 +51,10 @@ pub trait Plane {
 impl Plane for DataPlane {
     fn expect(&self, id: ConnectionId) {
         DataPlane::expect(self, id);
+    }
+
+    fn expect_requests(&self, requests: &[Request]) {
+        Request::expect(requests.iter(), self.replicas());
     }
 
     fn handle(&mut self, now: Now, input: DataInput) {
@@ -67,6 +76,10 @@ pub struct Clients {
     last_id: u64,
     /// Those that have something to write, longest waiting first.
     unflushed: VecDeque<ConnectionId>,
+    /// Those that are to go to an I/O thread at the end of the turn.
+    leaving: Vec<ConnectionId>,
+    /// Those that have come back in this turn. Only the next has this thread's events for them, which may tell of a hang-up.
+    returning: Vec<(ConnectionId, Box<Connection>)>,
     parting: Parting,
     stopwatch: Stopwatch,
     crowding: LogThrottle,
@@ -74,12 +87,14 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(limits: Limits) -> Self {
-        let (last_id, unflushed, parting, stopwatch, crowding) = Default::default();
+        let (last_id, unflushed, leaving, returning, parting, stopwatch, crowding) = Default::default();
         Self {
             scheduler: Scheduler::new(limits.clients),
             limits,
             last_id,
             unflushed,
+            leaving,
+            returning,
             parting,
             stopwatch,
             crowding,
@@ -129,90 +144,114 @@ impl Clients {
 
     pub fn note(&mut self, now: Moment, id: ConnectionId, readiness: Readiness) {
         self.scheduler.update(now, id, |client| {
-            client.connection.note(readiness);
+            client.note(readiness);
             self.unflushed.extend(client.must_be_listed().then_some(id));
         });
     }
 
-    /// Gives the clients their part of a turn. With `least_calls` it leaves reads to socket threads, if they come to that.
+    /// Gives the clients their part of a turn.
     pub fn serve(
         &mut self,
         now: Now,
         scratch: &mut Scratch,
         plane: &mut impl Plane,
-        least_calls: Option<usize>,
-    ) -> Vec<Loan<Connection>> {
+        threads: &mut IoThreads,
+    ) {
         self.scheduler.begin_turn(now.at);
-        if self.scheduler.deadline().is_none_or(|due| due > now.at) {
-            return Vec::new();
+        if self.scheduler.deadline().is_some_and(|due| due <= now.at) {
+            self.stopwatch.restart(clock::moment());
+            let Self { leaving, parting, stopwatch, .. } = self;
+            self.scheduler
+                .serve(now.at, &mut Visitor { now, plane, scratch, threads, leaving, parting, stopwatch });
         }
-        let put_off = self.visit(now, scratch, plane, least_calls.is_some());
-        let calls = put_off.iter().map(|(task, _)| task.calls).sum();
-        let loans = Loan::share(now.at, calls, put_off.into_iter());
-        if loans.is_empty() || least_calls.is_some_and(|least| calls >= least) {
-            return loans;
-        }
-        for mut loan in loans {
-            loan.run(scratch);
-            self.take_back(now.at, loan);
-        }
-        self.visit(now, scratch, plane, false);
-        Vec::new()
     }
 
-    /// Hands out the writes of `least_bytes` or more that are due, if they come to `least_calls`. `flush` does the rest.
-    pub fn lend_writers(
+    pub fn handle_reports(
         &mut self,
         now: Moment,
-        least_bytes: usize,
-        least_calls: usize,
-    ) -> Vec<Loan<Connection>> {
-        let task = |&id: &ConnectionId| {
-            let bytes = self.scheduler.socket(id)?.bytes_to_write().filter(|&bytes| bytes >= least_bytes);
-            Lend::ReadersAndWriters.task(id.0, None, bytes)
-        };
-        let tasks = Vec::from_iter(self.unflushed.iter().filter_map(task));
-        Loan::divide(now, &tasks, least_calls, |id| {
-            self.scheduler.update(now, ConnectionId(id), Client::lend).expect("it has a task")
-        })
+        registry: &Registry,
+        reports: Reports,
+        plane: &impl Plane,
+        threads: &mut IoThreads,
+    ) {
+        self.scheduler.expect(reports.clients.iter().map(|&(id, ..)| id));
+        plane.expect_requests(&reports.requests);
+        let mut requests = reports.requests.into_iter();
+        for (id, status, count) in reports.clients {
+            let mut its_own = requests.by_ref().take(count);
+            self.scheduler
+                .update(now, id, |client| client.handle_status(now, id, status, &mut its_own, threads));
+            its_own.for_each(drop);
+        }
+        for (id, mut connection) in reports.returned_clients {
+            connection.register(registry, id);
+            self.returning.push((id, connection));
+        }
     }
 
-    pub fn take_back(&mut self, now: Moment, loan: Loan<Connection>) {
-        self.scheduler.expect(loan.ids().map(ConnectionId));
-        for (id, connection) in loan.into_connections() {
-            let id = ConnectionId(id);
-            if let Some(mut client) = self.parting.lent.remove(&id) {
-                client.take_back(now, connection);
+    /// To be called after each wait for events, before those are noted.
+    pub fn take_back(&mut self, now: Moment) {
+        for (id, connection) in self.returning.drain(..) {
+            if let Some(mut client) = self.parting.away.remove(&id) {
+                client.take_back(*connection);
                 client.flush(now);
                 continue;
             }
             self.scheduler.update(now, id, |client| {
-                client.take_back(now, connection);
+                client.take_back(*connection);
                 self.unflushed.extend(client.must_be_listed().then_some(id));
             });
         }
     }
 
-    pub fn handle_parsed(&mut self, now: Moment, parsed: Parsed, took: Duration) {
-        self.scheduler.update(now, parsed.id, |client| client.was_costly = took > ALLOWANCE);
-        self.scheduler.handle_parsed(now, parsed, took);
+    /// To be called once a turn, before the orders are sent.
+    pub fn move_connections(&mut self, now: Moment, registry: &Registry, threads: &mut IoThreads) {
+        for id in self.leaving.drain(..) {
+            if let Some(tenant) = self.scheduler.tenant(id)
+                && let Some(client) = self.scheduler.socket(id).filter(|client| client.may_leave())
+                && let is_long = client.bytes_to_write() >= Some(LONG_WRITE_BYTES)
+                && let Some(thread) = threads
+                    .place_of_client(id.0)
+                    .or_else(|| is_long.then(|| threads.place_of_long_write())?)
+            {
+                self.scheduler.update(now, id, |client| client.leave(id, tenant, thread, registry, threads));
+            }
+        }
+        for id in self.parting.to_recall.drain(..) {
+            self.parting.away.get_mut(&id).into_iter().for_each(|client| client.recall(id, threads));
+        }
+    }
+
+    pub fn recall_all(&mut self, now: Moment, threads: &mut IoThreads) {
+        self.leaving.clear();
+        for id in Vec::from_iter(self.scheduler.ids()) {
+            self.scheduler.update(now, id, |client| client.recall(id, threads));
+        }
     }
 
     /// Only queues the reply. An empty one answers without a word, and one for a client that has gone is dropped.
-    pub fn reply(&mut self, now: Moment, id: ConnectionId, frame: Frame) {
+    pub fn reply(&mut self, now: Moment, id: ConnectionId, frame: Frame, threads: &mut IoThreads) {
+        self.leaving.extend((frame.len() >= LONG_WRITE_BYTES).then_some(id));
         self.scheduler.handle_reply(now, id, |client| {
             if !frame.is_empty() {
-                client.connection.send(frame);
+                client.send(id, frame, threads);
                 self.unflushed.extend(client.must_be_listed().then_some(id));
             }
         });
     }
 
-    pub fn probe(&mut self, now: Moment, id: ConnectionId, frame: Option<Frame>) {
+    /// Only this thread can see whether the client has acknowledged it.
+    pub fn probe(&mut self, now: Moment, id: ConnectionId, frame: Option<Frame>, threads: &mut IoThreads) {
         self.scheduler.probe(now, id, |client| {
-            frame.into_iter().for_each(|frame| client.connection.send(frame));
+            client.recall(id, threads);
+            frame.into_iter().for_each(|frame| client.send(id, frame, threads));
             self.unflushed.extend(client.must_be_listed().then_some(id));
         });
+    }
+
+    pub fn handle_parsed(&mut self, now: Moment, parsed: Parsed, took: Duration) {
+        self.scheduler.update(now, parsed.id, |client| client.was_costly = took > ALLOWANCE);
+        self.scheduler.handle_parsed(now, parsed, took);
     }
 
     /// Writes to as many clients as a turn has time for.
@@ -227,9 +266,9 @@ impl Clients {
         self.scheduler.charge_for_replies(took);
     }
 
-    /// At once, if `flush` has left any.
+    /// At once, if `flush` has left any, or a connection has come back.
     pub fn flush_deadline(&self) -> Option<Moment> {
-        (!self.unflushed.is_empty()).then_some(Moment::START)
+        (!self.unflushed.is_empty() || !self.returning.is_empty()).then_some(Moment::START)
     }
 
     pub fn close(&mut self, now: Moment, id: ConnectionId) {
@@ -239,23 +278,8 @@ impl Clients {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.parting.lent.is_empty()
-            && self.scheduler.sockets().all(|it| !it.is_lent() && it.unwritten_bytes() == 0)
-    }
-
-    /// Returns the reads that were put off, and their connections.
-    fn visit(
-        &mut self,
-        now: Now,
-        scratch: &mut Scratch,
-        plane: &mut impl Plane,
-        lends: bool,
-    ) -> Vec<(Task, Connection)> {
-        self.stopwatch.restart(clock::moment());
-        let (parting, stopwatch) = (&mut self.parting, &mut self.stopwatch);
-        let mut visitor = Visitor { now, plane, scratch, parting, stopwatch, lends, put_off: Vec::new() };
-        self.scheduler.serve(now.at, &mut visitor);
-        visitor.put_off
+        self.parting.away.is_empty()
+            && self.scheduler.sockets().all(|it| !it.is_away() && it.unwritten_bytes() == 0)
     }
 }
 
@@ -263,14 +287,16 @@ impl Clients {
 #[derive(Default)]
 struct Parting {
     /// Each is sent its last replies when it returns.
-    lent: FxHashMap<ConnectionId, Client>,
+    away: FxHashMap<ConnectionId, Client>,
+    to_recall: Vec<ConnectionId>,
     nonsense: LogThrottle,
 }
 
 impl Parting {
     fn see_off(&mut self, now: Moment, id: ConnectionId, mut client: Client) {
-        if client.is_lent() {
-            self.lent.insert(id, client);
+        if client.is_away() {
+            self.away.insert(id, client);
+            self.to_recall.push(id);
         } else {
             client.flush(now);
         }
@@ -283,8 +309,8 @@ struct Visitor<'a, P> {
     scratch: &'a mut Scratch,
     parting: &'a mut Parting,
     stopwatch: &'a mut Stopwatch,
-    lends: bool,
-    put_off: Vec<(Task, Connection)>,
+    threads: &'a mut IoThreads,
+    leaving: &'a mut Vec<ConnectionId>,
 }
 
 impl<P: Plane> Driver<Client> for Visitor<'_, P> {
@@ -292,22 +318,15 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         self.plane.expect(id);
     }
 
-    /// A stranger's requests are never parsed ahead, since what may follow one depends on its answer.
-    fn read(&mut self, id: ConnectionId, client: &mut Client, is_stranger: bool) -> io::Result<()> {
-        client.moved_at = self.now.at;
-        let connection = client.connection.get_mut().expect("a lent socket is not read");
-        if !self.lends || is_stranger || client.was_costly {
-            return connection.read(self.scratch);
+    fn read(&mut self, id: ConnectionId, client: &mut Client, _: bool) -> io::Result<()> {
+        if self.threads.place_of_client(id.0).is_some() && !client.is_away() {
+            self.leaving.push(id);
         }
-        let task = Lend::Readers.task(id.0, Some(connection.last_read), connection.framed.bytes_to_write());
-        self.put_off.extend(task.map(|task| (task, client.lend())));
-        Ok(())
+        client.read(self.now.at, id, self.scratch, self.threads)
     }
 
     fn take(&mut self, client: &mut Client, is_stranger: bool) -> io::Result<Option<Incoming>> {
-        let connection = client.connection.get_mut().expect("nothing is taken from a lent socket");
-        let was_costly = connection.has_request() && mem::take(&mut client.was_costly);
-        connection.take(is_stranger, was_costly)
+        client.take(is_stranger)
     }
 
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
@@ -341,7 +360,6 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
     }
 
     fn lap(&mut self, client: &mut Client) -> Lap {
-        let elsewhere = client.connection.get_mut().map(|here| mem::take(&mut here.time_ahead));
-        Lap { here: self.stopwatch.lap(), elsewhere: elsewhere.unwrap_or_default() }
+        Lap { here: self.stopwatch.lap(), elsewhere: mem::take(&mut client.time_ahead) }
     }
 }

@@ -1,95 +1,88 @@
-//! The part of a client that a socket thread can work on: its socket, its buffers, and the parsing of its requests.
+//! The part of a client that moves between threads: its socket, its buffers, and the parsing of its requests.
 //!
 //! Nothing in a request says what its batches will cost to decompress. So each is tried for a moment, and one that
 //! needs longer is given up, to be parsed anew by the [pool](super::parse_pool).
 
 use std::cell::{Cell, OnceCell};
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, prefetch_value};
-use shoal_node::{DataPlane, Incoming, Malformed, Request};
+use mio::Registry;
+use shoal_node::{ConnectionId, Incoming, Malformed, Request};
 
 use crate::clock;
-use crate::net::{Framed, Lendable, Readiness, Scratch, Stream};
+use crate::events::Source;
+use crate::net::{Framed, Readiness, Scratch, Stream};
 
 /// Kafka's `socket.request.max.bytes`.
 const MAX_REQUEST_BYTES: usize = 100 << 20;
 /// Ample for a name and a password.
 const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
-/// More than a producer keeps in flight.
-const MAX_REQUESTS_AHEAD: usize = 16;
 /// For how long a request's batches are tried. Most honest ones need a hundredth of this.
 pub const ALLOWANCE: Duration = Duration::from_millis(3);
 /// The same for a connection whose last request needed the pool.
-const SHORT_ALLOWANCE: Duration = Duration::from_micros(200);
-/// A socket thread parses nothing this long after a loan was made, so no crowd of costly requests holds up the other
-/// connections of that loan, or a link that waits for the thread.
-pub const LOAN_PARSES_FOR: Duration = Duration::from_millis(20);
+pub const SHORT_ALLOWANCE: Duration = Duration::from_micros(200);
 
 pub struct Connection {
     pub framed: Framed,
-    /// What a socket thread has parsed, oldest first. Nothing follows an error or a costly frame.
-    ahead: VecDeque<io::Result<Incoming>>,
-    ahead_bytes: usize,
-    /// How much the last read brought, which is the best guess for the next.
-    pub last_read: usize,
-    /// How long socket threads have taken to parse, until the scheduler charges for that.
-    pub time_ahead: Duration,
+    /// One that the scheduler has yet to hear of. It follows the frames that have arrived whole.
+    failure: Option<io::Error>,
+}
+
+/// What an I/O thread finds next.
+pub enum Ahead {
+    Request(Request),
+    Incomplete,
+    /// It stays in the connection, as does the next.
+    NotOurs,
+    TooCostly,
 }
 
 impl Connection {
     pub fn new(stream: Stream) -> Self {
-        Self {
-            framed: Framed::new(stream),
-            ahead: VecDeque::new(),
-            ahead_bytes: 0,
-            last_read: 0,
-            time_ahead: Duration::ZERO,
+        Self { framed: Framed::new(stream), failure: None }
+    }
+
+    /// With the loop of the thread that has taken it over.
+    pub fn register(&mut self, registry: &Registry, id: ConnectionId) {
+        if let Err(error) = self.framed.stream.register(registry, Source::Client.token(id.0)) {
+            self.fail(error);
         }
     }
 
-    pub fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
-        self.last_read = self.framed.fill(scratch)?;
-        Ok(())
+    pub fn deregister(&mut self, registry: &Registry) {
+        if let Err(error) = self.framed.stream.deregister(registry) {
+            self.fail(error);
+        }
     }
 
-    /// Whether [`Self::take`] has something to give without another read.
-    pub fn has_request(&self) -> bool {
-        !self.ahead.is_empty() || self.framed.has_frame()
+    pub fn note(&mut self, readiness: Readiness) {
+        self.framed.stream.note(readiness);
+    }
+
+    pub fn fail(&mut self, error: io::Error) {
+        self.failure.get_or_insert(error);
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.failure.is_none() && !self.framed.stream.has_hung_up()
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.framed.stream.is_readable() || self.framed.has_frame() || self.failure.is_some()
+    }
+
+    pub fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+        self.failure.take().map_or_else(|| self.framed.fill(scratch).map(drop), Err)
     }
 
     /// `was_costly` says that the last request needed the pool, so that this one probably does too.
     pub fn take(&mut self, is_stranger: bool, was_costly: bool) -> io::Result<Option<Incoming>> {
-        if let Some(incoming) = self.ahead.pop_front().transpose()? {
-            self.ahead_bytes -= incoming.memory();
-            Ok(Some(incoming))
-        } else if is_stranger {
+        if is_stranger {
             let Some(frame) = self.framed.next_frame(MAX_STRANGERS_REQUEST_BYTES)? else { return Ok(None) };
-            Ok(Some(Incoming::Request(Request::parse_login(frame).map_err(malformed)?)))
-        } else {
-            self.parse_next(if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })
+            return Ok(Some(Incoming::Request(Request::parse_login(frame).map_err(malformed)?)));
         }
-    }
-
-    /// Starts to bring the requests that were parsed for these into this core's cache.
-    pub fn expect<'a>(connections: impl Iterator<Item = &'a Self> + Clone, plane: &DataPlane) {
-        let ahead = connections.flat_map(|connection| &connection.ahead);
-        ahead.clone().for_each(prefetch_value);
-        let requests = ahead.filter_map(|incoming| match incoming {
-            Ok(Incoming::Request(request)) => Some(request),
-            _ => None,
-        });
-        Request::expect(requests, plane.replicas());
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.ahead_bytes + self.framed.held_bytes()
-    }
-
-    fn parse_next(&mut self, allowance: Duration) -> io::Result<Option<Incoming>> {
+        let allowance = if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE };
         if let Some(parsed) = self.framed.peek_frame().and_then(|frame| try_for(allowance, frame)) {
             self.framed.skip_frame();
             return Ok(Some(Incoming::Request(parsed.map_err(malformed)?)));
@@ -97,41 +90,25 @@ impl Connection {
         Ok(self.framed.next_frame(MAX_REQUEST_BYTES)?.map(Incoming::Costly))
     }
 
-    /// Begins on no request after `until`, and stops at one that is too costly.
-    fn parse_ahead(&mut self, until: Moment) -> io::Result<()> {
-        let mut at = clock::moment();
-        while self.ahead.len() < MAX_REQUESTS_AHEAD
-            && at < until
-            && !matches!(self.ahead.back(), Some(Ok(Incoming::Costly(_))))
-            && let Some(incoming) = self.parse_next(ALLOWANCE)?
-        {
-            let began = mem::replace(&mut at, clock::moment());
-            self.time_ahead += at - began;
-            self.ahead_bytes += incoming.memory();
-            self.ahead.push_back(Ok(incoming));
+    /// Takes only a write or a fetch that is well formed, and quick to parse.
+    pub fn parse_ahead(&mut self, allowance: Duration) -> Ahead {
+        if self.framed.announced() > Some(Request::LARGEST_QUICK_FRAME) {
+            return Ahead::TooCostly;
         }
-        Ok(())
-    }
-}
-
-impl Lendable for Connection {
-    const IS_URGENT: bool = false;
-
-    fn note(&mut self, readiness: Readiness) {
-        self.framed.stream.note(readiness);
-    }
-
-    fn send(&mut self, frame: Frame) {
-        self.framed.send(frame);
-    }
-
-    fn flush(&mut self) {
-        self.framed.flush();
-    }
-
-    fn read_ahead(&mut self, lent_at: Moment, scratch: &mut Scratch) {
-        if let Err(error) = self.read(scratch).and_then(|()| self.parse_ahead(lent_at + LOAN_PARSES_FOR)) {
-            self.ahead.push_back(Err(error));
+        let Some(frame) = self.framed.peek_frame() else {
+            self.framed.let_go_of_past_frames();
+            return Ahead::Incomplete;
+        };
+        if !Request::is_frame_about_records(frame) {
+            return Ahead::NotOurs;
+        }
+        match try_for(allowance, frame) {
+            Some(Ok(request)) => {
+                self.framed.skip_frame();
+                Ahead::Request(request)
+            }
+            Some(Err(_)) => Ahead::NotOurs,
+            None => Ahead::TooCostly,
         }
     }
 }

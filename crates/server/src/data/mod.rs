@@ -2,16 +2,16 @@
 //!
 //! A turn reads the links, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
-//! costs. A busy broker lends its sockets to [`SocketThreads`], and decides on what they brought in a
-//! later turn.
+//! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides.
 
 mod bulk;
 mod client;
 mod clients;
 mod connection;
 mod disk;
+mod io_threads;
+mod links;
 mod parse_pool;
-mod socket_threads;
 #[cfg(test)]
 mod tests;
 
@@ -20,22 +20,22 @@ use std::thread;
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
-use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, LinkId, Load};
+use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load};
 
 use self::bulk::BulkConnections;
 use self::clients::Clients;
 pub use self::clients::Limits;
-pub use self::connection::Connection;
 use self::disk::DiskLanes;
+use self::io_threads::IoThreads;
+pub use self::io_threads::Reports;
+use self::links::Links;
 use self::parse_pool::ParsePool;
-use self::socket_threads::{LONG_WRITE_BYTES, SocketThreads};
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::listeners::Terms;
 use crate::log_throttle::LogThrottle;
 use crate::mail::{ControlMail, DataMail};
-use crate::net::{Lend, Lendable, Listener, Loan, Port, Scratch};
-use crate::peer::{Arrival, Channels};
+use crate::net::{Listener, Port, Scratch};
 use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, clock};
@@ -59,10 +59,10 @@ pub struct DataLoop {
     clients: Clients,
     busyness: LogThrottle,
     stopwatch: clock::Stopwatch,
-    links: Channels,
+    links: Links,
     bulk: BulkConnections,
     scratch: Scratch,
-    socket_threads: SocketThreads,
+    io_threads: IoThreads,
     stop_by: Option<Moment>,
 }
 
@@ -81,7 +81,7 @@ impl DataLoop {
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
-            socket_threads: SocketThreads::new(reactor.mailbox()),
+            io_threads: IoThreads::for_spare_cores(),
             bulk: BulkConnections::new(reactor.mailbox()),
             reactor,
             control,
@@ -93,7 +93,7 @@ impl DataLoop {
             clients: Clients::new(limits),
             busyness: LogThrottle::default(),
             stopwatch: clock::Stopwatch::default(),
-            links: Channels::new(shoal_node::LARGEST_FRAME),
+            links: Links::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
         }
@@ -116,8 +116,8 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
-            self.lend_readers_of_links(began);
-            self.read_links(&mut inputs);
+            self.io_threads.review(began, self.clients.scheduler.backlog());
+            self.links.read(&mut self.scratch, &mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
@@ -127,7 +127,6 @@ impl DataLoop {
             self.clients.scheduler.set_pressure(self.plane.pressure());
 
             outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
-            self.lend_writers(clock::moment());
             self.flush(now.at);
             if let Some(until) = self.stop_by {
                 self.wind_down(until);
@@ -135,7 +134,7 @@ impl DataLoop {
             }
             let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
             let undone = earliest([
-                self.links.deadline(),
+                self.links.here.deadline(),
                 self.clients.flush_deadline(),
                 self.clients.scheduler.deadline(),
             ]);
@@ -164,18 +163,18 @@ impl DataLoop {
 
     /// Lets work gather. It sleeps rather than waits for events, so that nobody pays for waking it.
     fn rest_until(&self, until: Moment) {
-        while clock::moment() < until && self.socket_threads.run_one_here() {}
         thread::sleep(until - clock::moment());
     }
 
     fn note_events(&mut self) {
         let now = clock::moment();
+        self.clients.take_back(now);
         let clients = self.reactor.events().filter(|&(source, ..)| source == Source::Client);
         self.clients.scheduler.expect(clients.map(|(_, id, _)| ConnectionId(id)));
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
-                Source::Channel => self.links.note(id, event),
+                Source::Channel => self.links.here.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(|(listener, _)| listener.note()),
                 _ => {}
             }
@@ -187,7 +186,7 @@ impl DataLoop {
             DataMail::Input(input) => inputs.push(input),
             DataMail::Parsed(parsed, took) => self.clients.handle_parsed(clock::moment(), *parsed, took),
             DataMail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
-                Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
+                Ok(link) => inputs.push(DataInput::LinkUp { link, dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
             },
             DataMail::Bulk(channel, dialed) => {
@@ -203,58 +202,23 @@ impl DataLoop {
                     terms,
                 ));
             }
-            DataMail::LentClients(loan) => {
-                Connection::expect(loan.connections(), &self.plane);
-                self.clients.take_back(clock::moment(), loan);
+            DataMail::Reports(mut reports) => {
+                let registry = self.reactor.registry();
+                self.links.handle_reports(registry, &mut reports, inputs);
+                self.clients.handle_reports(
+                    clock::moment(),
+                    registry,
+                    *reports,
+                    &self.plane,
+                    &mut self.io_threads,
+                );
             }
-            DataMail::LentLinks(loan) => self.links.take_back(loan),
             DataMail::Stop { until } => self.stop_by = Some(until),
         }
     }
 
-    fn least_calls(&mut self, now: Moment) -> Option<usize> {
-        self.socket_threads.least_calls(now, self.clients.scheduler.backlog())
-    }
-
-    fn lend<T: Lendable>(&mut self, loans: Vec<Loan<T>>, wrap: fn(Loan<T>) -> DataMail) {
-        for loan in loans {
-            self.socket_threads.run(loan, wrap);
-            self.plane.note_socket_job();
-        }
-    }
-
-    fn lend_readers_of_links(&mut self, now: Moment) {
-        let Some(least_calls) = self.least_calls(now) else { return };
-        let loans = self.links.lend(now, Lend::Readers, least_calls);
-        self.lend(loans, DataMail::LentLinks);
-    }
-
-    fn lend_writers(&mut self, now: Moment) {
-        if self.socket_threads.have_time() {
-            let loans = self.clients.lend_writers(now, LONG_WRITE_BYTES, 1);
-            self.lend(loans, DataMail::LentClients);
-        }
-        let Some(least_calls) = self.least_calls(now) else { return };
-        let loans = self.links.lend(now, Lend::ReadersAndWriters, least_calls);
-        self.lend(loans, DataMail::LentLinks);
-        let loans = self.clients.lend_writers(now, 0, least_calls);
-        self.lend(loans, DataMail::LentClients);
-    }
-
-    fn read_links(&mut self, inputs: &mut Vec<DataInput>) {
-        self.links.read(&mut self.scratch, |id, arrival| {
-            inputs.push(match arrival {
-                Arrival::Frame(frame) => DataInput::LinkFrame(LinkId(id), frame),
-                Arrival::End => DataInput::LinkDown(LinkId(id)),
-            });
-        });
-        self.links.take_progress(|id| inputs.push(DataInput::LinkProgress(LinkId(id))));
-    }
-
     fn serve_clients(&mut self, now: Now) {
-        let least_calls = self.least_calls(now.at);
-        let loans = self.clients.serve(now, &mut self.scratch, &mut self.plane, least_calls);
-        self.lend(loans, DataMail::LentClients);
+        self.clients.serve(now, &mut self.scratch, &mut self.plane, &mut self.io_threads);
         while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
             self.parsers.run(job);
         }
@@ -279,17 +243,19 @@ impl DataLoop {
         match output {
             DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
-            DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame),
+            DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame, &mut self.io_threads),
             DataOutput::Welcome(client, user) => self.clients.scheduler.welcome(now, client, user),
             DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
-            DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame),
+            DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame, &mut self.io_threads),
             DataOutput::Close(client) => self.clients.close(now, client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::DialBulk(to) => self.control.send(ControlMail::DialBulk(to)),
             DataOutput::LinkSend(link, frame) if self.bulk.has(link) => self.bulk.send(link, frame),
             DataOutput::Hangup(link) if self.bulk.has(link) => self.bulk.close(link),
-            DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
-            DataOutput::Hangup(LinkId(id)) => self.links.close(id),
+            DataOutput::LinkSend(link, frame) => {
+                self.links.send(self.reactor.registry(), &mut self.io_threads, link, frame)
+            }
+            DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
             DataOutput::Disk(job) => self.disk.run(job),
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
@@ -345,12 +311,26 @@ impl DataLoop {
 
     /// Links first: what they carry has further to go.
     fn flush(&mut self, now: Moment) {
-        self.links.flush();
+        self.clients.move_connections(now, self.reactor.registry(), &mut self.io_threads);
+        for thread in self.io_threads.new.drain(..) {
+            let (cpu_nanos, back) = (Arc::clone(&self.io_threads.cpu_nanos), self.reactor.mailbox());
+            let run =
+                move || thread.run(cpu_nanos, |reports| back.send(DataMail::Reports(Box::new(reports))));
+            thread::Builder::new()
+                .name("sockets".into())
+                .spawn(run)
+                .expect("the system allows another thread");
+        }
+        let jobs = self.io_threads.send(self.plane.pace(now));
+        self.plane.note_socket_jobs(jobs);
+        self.links.here.flush();
         self.clients.flush(now);
     }
 
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
+        self.links.recall_all(&mut self.io_threads);
+        self.clients.recall_all(clock::moment(), &mut self.io_threads);
         self.flush(clock::moment());
         if let Err(why) = self.plane.replicas().store().note_stop(self.disk.folder()) {
             tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
@@ -359,7 +339,7 @@ impl DataLoop {
             let mut mail = Vec::new();
             self.reactor.wait(self.clients.flush_deadline().or(Some(until)), &mut mail);
             self.note_events();
-            mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
+            mail.retain(|mail| matches!(mail, DataMail::Reports(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));
             self.flush(clock::moment());
         }

@@ -1,6 +1,6 @@
 //! Clients over real loopback sockets, with the test in the data plane's place.
 
-mod lending;
+mod io_threads;
 
 use std::cell::Cell;
 use std::io::{Read, Write};
@@ -12,11 +12,11 @@ use bytes::Bytes;
 use shoal_base::{Frame, Moment, Now, earliest};
 use shoal_node::{ClientLimits, ConnectionId, DataInput, Load, Pressure, Request};
 
-use super::Connection;
 use super::clients::{Clients, Limits, Plane};
+use super::io_threads::{IoThread, IoThreads, Reports};
 use crate::clock;
 use crate::events::{Reactor, Source};
-use crate::net::{Listener, Loan, Port, Scratch, length_prefix};
+use crate::net::{Listener, Port, Scratch, length_prefix};
 
 /// ApiVersions v0, and Produce v3 with no topics.
 const ASK: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0];
@@ -27,8 +27,8 @@ const PRODUCE_UNANSWERED: &[u8] =
     &[0, 0, 0, 22, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 255, 255, 0, 0, 0, 0, 0, 9, 0, 0, 0, 0];
 
 thread_local! {
-    /// Whether the brokers that this test makes lend all the socket work that they can.
-    static LENDS: Cell<bool> = const { Cell::new(false) };
+    /// Whether the brokers that this test makes give their sockets to an I/O thread.
+    static HELPED: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +64,11 @@ struct Broker {
     clients: Clients,
     scratch: Scratch,
     seen: Vec<Seen>,
-    helped: bool,
-    /// Each comes back in the turn after it was made, so events and replies find its connections away.
-    loans: Vec<Loan<Connection>>,
+    threads: IoThreads,
+    /// The test runs their turns.
+    helpers: Vec<IoThread>,
+    /// They arrive a turn late, so events and replies cross them.
+    reports: Vec<Reports>,
 }
 
 impl Broker {
@@ -77,6 +79,8 @@ impl Broker {
     fn with(limits: Limits) -> Self {
         let (reactor, port) = (Reactor::new().unwrap(), Port::bind(([127, 0, 0, 1], 0).into()).unwrap());
         let (address, listener) = (port.address, port.listen(reactor.registry()).unwrap());
+        let mut threads = IoThreads::up_to(2);
+        threads.employ(usize::from(HELPED.get()));
         Self {
             address,
             reactor,
@@ -85,30 +89,36 @@ impl Broker {
             clients: Clients::new(limits),
             scratch: Scratch::default(),
             seen: vec![],
-            helped: LENDS.get(),
-            loans: Vec::new(),
+            threads,
+            helpers: Vec::new(),
+            reports: Vec::new(),
         }
     }
 
     /// Returns the connection that it accepted, if any.
     fn turn(&mut self) -> Option<ConnectionId> {
         let (now, mut inputs, mut connected) = (clock::now(), Vec::new(), None);
-        let mut due = std::mem::take(&mut self.loans);
-        if self.helped {
-            self.loans.extend(self.clients.lend_writers(now.at, 0, 1));
+        let due = std::mem::take(&mut self.reports);
+        self.clients.move_connections(now.at, self.reactor.registry(), &mut self.threads);
+        self.threads.send(Duration::ZERO);
+        self.helpers.append(&mut self.threads.new);
+        for helper in &mut self.helpers {
+            helper.turn(Some(now.at), &mut |reports| self.reports.push(reports));
         }
         self.clients.flush(now.at);
         let deadline = earliest([Some(now.at + Duration::from_millis(1)), self.clients.scheduler.deadline()]);
         self.reactor.wait(deadline, &mut Vec::new());
+        self.clients.take_back(now.at);
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Client => self.clients.note(now.at, ConnectionId(id), event.into()),
                 _ => self.listener.note(),
             }
         }
-        due.iter_mut().for_each(|loan| loan.run(&mut self.scratch));
-        due.into_iter().for_each(|loan| self.clients.take_back(now.at, loan));
-        self.loans.extend(self.clients.serve(now, &mut self.scratch, &mut inputs, self.helped.then_some(1)));
+        for reports in due {
+            self.clients.handle_reports(now.at, self.reactor.registry(), reports, &inputs, &mut self.threads);
+        }
+        self.clients.serve(now, &mut self.scratch, &mut inputs, &mut self.threads);
         while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
             self.clients.handle_parsed(now.at, job.run(&|| false), Duration::ZERO);
         }
@@ -165,7 +175,7 @@ impl Broker {
     }
 
     fn reply(&mut self, id: ConnectionId, reply: impl Into<Bytes>) {
-        self.clients.reply(clock::moment(), id, reply.into().into());
+        self.clients.reply(clock::moment(), id, reply.into().into(), &mut self.threads);
     }
 }
 
@@ -184,6 +194,7 @@ fn produce_requests_overlap_and_any_other_goes_in_alone() {
     broker.expect(&[Seen::Produce(id)]);
 
     broker.clients.close(clock::moment(), id);
+    broker.expect(&[]);
     let mut replies = Vec::new();
     socket.read_to_end(&mut replies).unwrap();
     assert_eq!(replies, b"\0\0\0\x01a\0\0\0\x01b\0\0\0\x01c");
@@ -191,7 +202,8 @@ fn produce_requests_overlap_and_any_other_goes_in_alone() {
 
 #[test]
 fn requests_read_ahead_go_in_by_the_same_rules_and_before_the_error_behind_them() {
-    let mut broker = Broker { helped: true, ..Broker::new() };
+    let mut broker = Broker::new();
+    broker.threads.employ(1);
     let (mut socket, id) = broker.connect(&[ASK, ASK, &PRODUCE.repeat(40), &[0xff; 4]]);
     broker.expect(&[Seen::Ask(id)]);
     broker.reply(id, "a");
@@ -212,7 +224,7 @@ fn a_client_that_does_not_read_gets_nothing_more_until_it_does() {
     let mut reply = Frame::default();
     (0..6000).for_each(|piece| reply.push(vec![piece as u8; [61, 20_000][piece % 2]].into()));
     let expected = [&length_prefix(reply.len())[..], &reply.to_bytes()].concat();
-    broker.clients.reply(clock::moment(), id, reply);
+    broker.clients.reply(clock::moment(), id, reply, &mut broker.threads);
     broker.expect(&[]);
 
     let reader = thread::spawn(move || {

@@ -50,6 +50,16 @@ impl Framed {
         self.inbox.skip_frame();
     }
 
+    /// The length of the next frame, which need not have arrived.
+    pub fn announced(&self) -> Option<usize> {
+        self.inbox.announced()
+    }
+
+    /// For a reader that has taken all whole frames by [`Self::skip_frame`].
+    pub fn let_go_of_past_frames(&mut self) {
+        self.inbox.unshare();
+    }
+
     pub fn has_frame(&self) -> bool {
         self.inbox.has_frame()
     }
@@ -57,6 +67,11 @@ impl Framed {
     /// Only queues the frame.
     pub fn send(&mut self, frame: Frame) {
         self.outbox.push_frame(frame);
+    }
+
+    /// The same for a short one that has its length before it.
+    pub fn send_bytes(&mut self, bytes: &[u8]) {
+        self.outbox.push_bytes(bytes);
     }
 
     pub fn flush(&mut self) {

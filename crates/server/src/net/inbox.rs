@@ -53,7 +53,7 @@ impl Inbox {
         }
     }
 
-    fn announced(&self) -> Option<usize> {
+    pub fn announced(&self) -> Option<usize> {
         self.bytes.first_chunk().map(|&prefix| u32::from_be_bytes(prefix) as usize)
     }
 
@@ -80,7 +80,7 @@ impl Inbox {
         }
     }
 
-    fn unshare(&mut self) {
+    pub fn unshare(&mut self) {
         if mem::take(&mut self.cut_bytes) > 0 {
             self.bytes = BytesMut::from(&self.bytes[..]);
         }

@@ -3,7 +3,6 @@
 mod framed;
 mod hang_up;
 mod inbox;
-mod lending;
 mod listener;
 mod outbox;
 mod stream;
@@ -11,8 +10,8 @@ mod tls;
 
 pub use framed::{Framed, Scratch};
 pub use hang_up::hang_up;
-pub use lending::{Lend, Lendable, Loan, Slot, Task};
 pub use listener::{ACCEPTS_A_TURN, Listener, Port};
+pub use outbox::COPY_BELOW_BYTES;
 pub use stream::{Readiness, Stream};
 
 /// Kafka's four big-endian bytes, used between brokers too.

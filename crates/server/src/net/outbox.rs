@@ -11,7 +11,7 @@ use shoal_base::Frame;
 
 use super::{Stream, length_prefix};
 
-const COPY_BELOW_BYTES: usize = 4096;
+pub const COPY_BELOW_BYTES: usize = 4096;
 /// Enough for most replies, and small enough to keep from one to the next.
 const FIRST_CAPACITY: usize = 256;
 /// The kernel's limit.
@@ -50,6 +50,12 @@ impl Outbox {
         if self.len - len_before >= COPY_BELOW_BYTES {
             self.large_frames.push_back(start..self.queued);
         }
+    }
+
+    /// For a short frame that has its length before it.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.copy(bytes);
+        self.queued += bytes.len() as u64;
     }
 
     fn copy(&mut self, bytes: &[u8]) {

@@ -35,20 +35,12 @@ struct Socket {
     broken: bool,
 }
 
-/// What one or more events said of a socket.
+/// What an event said of a socket.
 #[derive(Clone, Copy, Default)]
 pub struct Readiness {
     readable: bool,
     writable: bool,
     hung_up: bool,
-}
-
-impl Readiness {
-    pub fn add(&mut self, later: Self) {
-        self.readable |= later.readable;
-        self.writable |= later.writable;
-        self.hung_up |= later.hung_up;
-    }
 }
 
 impl From<&Event> for Readiness {

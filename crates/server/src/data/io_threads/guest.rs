@@ -1,0 +1,130 @@
+//! A client's connection while an I/O thread has it.
+
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::Moment;
+use shoal_node::{ConnectionId, Request, TenantId};
+
+use super::messages::{Reading, Reports, Status};
+use crate::clock;
+use crate::data::connection::{Ahead, Connection};
+use crate::net::Scratch;
+
+/// After so much [`Request::memory`], nothing more is read until the scheduler has let all of it in.
+const AHEAD_BYTES: usize = 64 << 10;
+/// The same for the time that parsing takes, for which the scheduler then charges.
+const AHEAD_TIME: Duration = Duration::from_millis(2);
+/// The data thread may take a connection to have up to this much unwritten when it has not. That is far below its limits.
+const UNREPORTED_BYTES: usize = 16 << 10;
+
+pub struct Guest {
+    pub id: ConnectionId,
+    pub tenant: TenantId,
+    pub connection: Connection,
+    reading: Reading,
+    ahead_bytes: usize,
+    ahead_time: Duration,
+    pub received: u64,
+    reported: Status,
+    pub read_at: Moment,
+    /// Since when it has been in the queue of those to be read.
+    pub queued_at: Option<Moment>,
+    pub goes_first: bool,
+    /// It is on the list of those to be written.
+    pub is_listed: bool,
+}
+
+impl Guest {
+    pub fn new(now: Moment, id: ConnectionId, tenant: TenantId, connection: Connection) -> Self {
+        Self {
+            id,
+            tenant,
+            reading: Reading::On,
+            ahead_bytes: 0,
+            ahead_time: Duration::ZERO,
+            received: 0,
+            reported: Status::of(&connection),
+            connection,
+            read_at: now,
+            queued_at: None,
+            goes_first: false,
+            is_listed: false,
+        }
+    }
+
+    pub fn wants_read(&self) -> bool {
+        self.reading == Reading::On && self.connection.has_input()
+    }
+
+    pub fn resume(&mut self) {
+        if self.reading == Reading::Paused {
+            (self.reading, self.ahead_bytes, self.ahead_time) = (Reading::On, 0, Duration::ZERO);
+        }
+    }
+
+    /// What a hang-up or an error means is for the scheduler to say, however much is still unread.
+    pub fn stop_unless_sound(&mut self, reports: &mut Reports) {
+        if !self.connection.is_sound() && matches!(self.reading, Reading::On | Reading::Paused) {
+            self.reading = Reading::Stopped;
+            self.report(Duration::ZERO, 0, reports);
+        }
+    }
+
+    /// Reads at most once. Each request's batches are tried for `allowance`.
+    pub fn read(&mut self, allowance: Duration, scratch: &mut Scratch, reports: &mut Reports) {
+        if !self.connection.framed.has_frame()
+            && let Err(error) = self.connection.read(scratch)
+        {
+            self.connection.fail(error);
+            self.reading = Reading::Stopped;
+        }
+        let (began, before) = (clock::moment(), reports.requests.len());
+        let mut now = began;
+        while self.reading == Reading::On {
+            match self.connection.parse_ahead(allowance) {
+                Ahead::Request(request) => self.take(request, reports),
+                Ahead::Incomplete => break,
+                Ahead::NotOurs => self.reading = Reading::Stopped,
+                Ahead::TooCostly => self.reading = Reading::TooCostly,
+            }
+            now = clock::moment();
+            // A read can bring ten thousand requests, which take far more memory once they are parsed.
+            if self.ahead_time + (now - began) >= AHEAD_TIME || self.ahead_bytes >= 6 * AHEAD_BYTES {
+                break;
+            }
+        }
+        (self.read_at, self.ahead_time) = (now, self.ahead_time + (now - began));
+        if self.reading == Reading::On && (self.ahead_bytes >= AHEAD_BYTES || self.ahead_time >= AHEAD_TIME) {
+            self.reading = Reading::Paused;
+        }
+        self.report(now - began, reports.requests.len() - before, reports);
+    }
+
+    fn take(&mut self, request: Request, reports: &mut Reports) {
+        self.ahead_bytes += request.memory();
+        reports.requests.push(request);
+    }
+
+    pub fn write(&mut self, reports: &mut Reports) {
+        self.connection.framed.flush();
+        let unreported = (self.received - self.reported.received) as usize;
+        let is_news =
+            unreported > 0 || self.connection.framed.unwritten_bytes() != self.reported.unwritten_bytes;
+        if is_news && self.reported.held_bytes + unreported >= UNREPORTED_BYTES {
+            self.report(Duration::ZERO, 0, reports);
+        }
+        self.stop_unless_sound(reports);
+    }
+
+    fn report(&mut self, parse_time: Duration, requests: usize, reports: &mut Reports) {
+        let (reading, received) = (self.reading, self.received);
+        self.reported = Status { reading, received, parse_time, ..Status::of(&self.connection) };
+        reports.clients.push((self.id, self.reported, requests));
+    }
+
+    /// Whether it must now be put on the list of those to be written. It says so once for each write.
+    pub fn must_be_listed(&mut self) -> bool {
+        self.connection.framed.bytes_to_write().is_some() && !mem::replace(&mut self.is_listed, true)
+    }
+}

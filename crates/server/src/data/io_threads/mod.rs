@@ -1,0 +1,133 @@
+//! Threads that own the sockets of a busy broker, so that its data thread only decides.
+//!
+//! Each has its own event loop. It reads, parses and checks writes and fetches, seals and opens the frames of links, and writes
+//! what it is given. It decides nothing. At any other request, an error or a hang-up it stops, and the data thread recalls
+//! the connection. So the rules for those are written once, and always see the socket itself.
+//!
+//! A hand-over costs a wake-up and some delay, so a broker with time to spare keeps its sockets, and has none of these threads.
+//! See journal/io-threads.md.
+
+mod demand;
+mod guest;
+mod messages;
+mod thread;
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+use self::demand::{Cpu, Demand};
+pub use self::messages::{Order, Orders, Reading, Reports, Status};
+pub use self::thread::IoThread;
+use crate::clock;
+use crate::events::Mailbox;
+
+/// Beyond this, the data thread is the limit.
+pub const MOST_THREADS: usize = 8;
+/// A write passes an I/O thread ten times, so those let work gather for only this share of the data thread's time.
+const PACE_SHARE: u32 = 8;
+
+/// The data thread's end.
+pub struct IoThreads {
+    demand: Demand,
+    /// Each with this turn's orders.
+    threads: Vec<(Mailbox<Orders>, Orders)>,
+    /// Those that have yet to be set running.
+    pub new: Vec<IoThread>,
+    pub cpu_nanos: Arc<AtomicU64>,
+}
+
+impl IoThreads {
+    pub fn for_spare_cores() -> Self {
+        Self::up_to(std::thread::available_parallelism().map_or(0, |cores| cores.get() - 1).min(MOST_THREADS))
+    }
+
+    pub fn up_to(most: usize) -> Self {
+        Self { demand: Demand::up_to(most), threads: Vec::new(), new: Vec::new(), cpu_nanos: Arc::default() }
+    }
+
+    /// To be called once a turn.
+    pub fn review(&mut self, now: Moment, waiting_clients: usize) {
+        self.demand.review(now, waiting_clients, || Cpu {
+            data_thread: clock::thread_cpu(),
+            io_threads: Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed)),
+        });
+        self.demand.threads = self.make(self.demand.threads);
+    }
+
+    #[cfg(test)]
+    pub fn employ(&mut self, threads: usize) {
+        self.demand.threads = self.make(threads);
+    }
+
+    /// Returns how many of them there are, since the system may refuse one.
+    fn make(&mut self, wanted: usize) -> usize {
+        while self.threads.len() < wanted.min(self.demand.most)
+            && let Ok(thread) = IoThread::new()
+        {
+            self.threads.push((thread.mailbox(), Orders::default()));
+            self.new.push(thread);
+        }
+        wanted.min(self.threads.len())
+    }
+
+    /// Where the client's connection of this number belongs, unless that is the data thread.
+    pub fn place_of_client(&self, number: u64) -> Option<usize> {
+        (self.demand.threads > 0).then(|| jump_hash(number, self.demand.threads))
+    }
+
+    /// With a single thread, the links are the data thread's share of the work.
+    pub fn place_of_link(&self, number: u64) -> Option<usize> {
+        (self.demand.threads > 1).then(|| number as usize % self.demand.threads)
+    }
+
+    /// For a write behind which producers would wait, however little else there is to do.
+    pub fn place_of_long_write(&mut self) -> Option<usize> {
+        self.make(1).checked_sub(1)
+    }
+
+    pub fn orders(&mut self, thread: usize) -> &mut Orders {
+        &mut self.threads[thread].1
+    }
+
+    /// Sends this turn's orders, and returns to how many threads. `pace` is the data thread's own.
+    pub fn send(&mut self, pace: Duration) -> usize {
+        let mut sent = 0;
+        for (mailbox, orders) in self.threads.iter_mut().filter(|(_, orders)| !orders.list.is_empty()) {
+            let (list, bytes) =
+                (Vec::with_capacity(orders.list.len()), Vec::with_capacity(orders.bytes.len()));
+            orders.pace = pace / PACE_SHARE;
+            mailbox.send(mem::replace(orders, Orders { list, bytes, pace }));
+            sent += 1;
+        }
+        sent
+    }
+}
+
+/// Lamping and Veach's consistent hash: one more place takes its share from each of the others, and nothing else moves.
+fn jump_hash(key: u64, places: usize) -> usize {
+    let (mut state, mut place, mut next) = (key.wrapping_mul(0x9e37_79b9_7f4a_7c15), 0, 0);
+    while next < places {
+        place = next;
+        state = state.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        next = ((((place + 1) as u64) << 31) / ((state >> 33) + 1)) as usize;
+    }
+    place
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_further_thread_takes_an_even_share_and_no_other_connection_moves() {
+        for places in 2..=MOST_THREADS {
+            let moved = (0..8000).filter(|&key| jump_hash(key, places) != jump_hash(key, places - 1));
+            assert!(moved.clone().all(|key| jump_hash(key, places) == places - 1));
+            assert!((7200..8800).contains(&(moved.count() * places)), "{places}");
+        }
+    }
+}
