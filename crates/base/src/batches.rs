@@ -18,6 +18,14 @@ pub struct Batches {
 }
 
 impl Batches {
+    /// For bytes that were such batches, and have stayed in memory since. The last ends at `end`.
+    pub fn of_verified(bytes: Bytes, end: Offset) -> Self {
+        let batches = Self { bytes, end };
+        debug_assert_eq!(batches.headers().last().map(BatchHeader::end_offset), Some(end));
+        debug_assert!(batches.headers().count() == 1 || batches.headers().all(|it| it.record_count() != 0));
+        batches
+    }
+
     pub fn first(&self) -> BatchHeader<'_> {
         BatchHeader::of_verified(&self.bytes)
     }

@@ -4,17 +4,17 @@
 //! an allocation or a count of references for each would be several cache misses for each.
 
 use std::collections::VecDeque;
-use std::mem;
+use std::ops::Range;
+use std::{iter, mem};
 
 use bytes::Bytes;
-use shoal_base::{Batch, BatchHeader, Offset, Threshold, prefetch, threshold};
+use shoal_base::{Batch, BatchHeader, Batches, Offset, Threshold, prefetch, threshold};
 
 use super::Fingerprint;
 use crate::wal::Spot;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;
-const NEAR: usize = 8;
 pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
 const FINGERPRINTS_KEPT: usize = 1024;
@@ -35,6 +35,8 @@ pub(crate) struct Tail {
     /// This many at the front have been given a place in a segment.
     flushed: usize,
     unflushed_bytes: u64,
+    /// Where the last batch without records ends.
+    empty_until: Offset,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +90,9 @@ impl Tail {
         self.batches.push_back(Slot { end: batch.header().end_offset(), position });
         self.end_position += batch.len() as u64;
         self.unflushed_bytes += batch.len() as u64;
+        if batch.header().record_count() == 0 {
+            self.empty_until = self.empty_until.max(batch.header().end_offset());
+        }
     }
 
     /// Packs grow with the tail, so that a quiet log holds little room.
@@ -165,6 +170,30 @@ impl Tail {
 
     pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = Batch> {
         self.batches.range(self.first_ending_after(offset)..).map(|slot| self.batch_of(slot))
+    }
+
+    /// As [`Self::ending_after`] the start of `offsets`. Those that end within them come a pack at a time, and untouched.
+    pub fn runs(&self, offsets: Range<Offset>) -> impl Iterator<Item = Batches> {
+        let (mut next, wanted) =
+            (self.first_ending_after(offsets.start), self.first_ending_after(offsets.end));
+        iter::from_fn(move || {
+            let first = self.batches.get(next)?;
+            let (pack, at) = self.locate(first.position);
+            let end_of =
+                |number: usize| self.packs.get(number + 1).map_or(self.open_position(), |it| it.position);
+            let pack_end =
+                if first.end > self.empty_until { pack.map_or(self.end_position, end_of) } else { 0 };
+            next += 1;
+            while next < wanted && self.batches[next].position < pack_end {
+                next += 1;
+            }
+            let within = at..at + (self.end_position - self.bytes_from(next) - first.position) as usize;
+            let bytes = match pack {
+                Some(number) => self.packs[number].bytes.slice(within),
+                None => Bytes::copy_from_slice(&self.open[within]),
+            };
+            Some(Batches::of_verified(bytes, self.batches[next - 1].end))
+        })
     }
 
     pub fn bytes_ending_after(&self, offset: Offset) -> u64 {
@@ -277,12 +306,15 @@ impl Tail {
     }
 }
 
-/// Nearly every reader is at the very end, where a binary search would only collect cache misses.
+/// Nearly every reader is at the very end, where a binary search would only collect cache misses. So this gallops from there.
 fn partition_near_end<T>(items: &VecDeque<T>, is_early: impl Fn(&T) -> bool) -> usize {
-    match items.iter().rev().take(NEAR).position(&is_early) {
-        Some(later) => items.len() - later,
-        None => items.partition_point(is_early),
+    let (mut low, mut high, mut step) = (0, items.len(), 1);
+    while low < high {
+        let probe = if low == 0 { high.saturating_sub(step) } else { low.midpoint(high) };
+        (low, high) = if is_early(&items[probe]) { (probe + 1, high) } else { (low, probe) };
+        step *= 2;
     }
+    low
 }
 
 fn shrink<T>(items: &mut VecDeque<T>) {

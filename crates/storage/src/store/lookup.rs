@@ -130,7 +130,12 @@ impl Store {
             }
             from = chunk.until;
         }
-        Lookup::Found(Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick))
+        Lookup::Found(match query.pick {
+            Pick::Bytes(_) => Span::of(log.tail.runs(from..before), from..before, query.pick),
+            Pick::AsLateAs(_) => {
+                Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick)
+            }
+        })
     }
 
     /// Loads what a look-up is about to need, unless the disk has enough to do. Returns whether that is loaded or on its way.
