@@ -66,6 +66,8 @@ pub use table::supported_versions;
 /// part of the largest request takes a tenth of a second.
 const LARGEST_WITHOUT_RIGHTS: usize = 4 << 20;
 
+const NOTICES_AHEAD: usize = 32;
+
 #[derive(Debug)]
 pub enum Output {
     /// One for each request, in the order of the requests. An empty frame is not to be sent.
@@ -439,8 +441,14 @@ impl Api {
             any = true;
             self.handle_transaction_message(now, from, message, replicas);
         }
+        let mut expected = 0;
         while let Some(notice) = replicas.next_notice() {
             any = true;
+            if expected == 0 {
+                expected = NOTICES_AHEAD;
+                self.expect_notices(replicas.coming_notices().take(NOTICES_AHEAD));
+            }
+            expected -= 1;
             let (groups, transactions) = (&mut self.groups.coordinator, &mut self.transactions.coordinator);
             match notice {
                 Notice::Written(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {

@@ -34,7 +34,7 @@ pub use guessers::Guessers;
 pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth, long_pause};
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
-pub use prefetch::{prefetch, prefetch_value};
+pub use prefetch::{prefetch, prefetch_room, prefetch_value};
 pub use producer_id::ProducerOwner;
 pub use recent::Recent;
 pub use retention::Retention;

@@ -7,6 +7,15 @@ pub fn prefetch(from: *const u8, bytes: usize) {
     (0..bytes + CACHE_LINE).step_by(CACHE_LINE).for_each(|at| prefetch_line(from.wrapping_add(at)));
 }
 
+/// For a buffer that grows by a few hundred bytes at a time, into memory that is cold or in another core's cache.
+#[inline]
+pub fn prefetch_room(buffer: &Vec<u8>) {
+    const AHEAD: usize = 1024;
+    if buffer.capacity() - buffer.len() > AHEAD {
+        prefetch(buffer.as_ptr_range().end.wrapping_add(AHEAD), 384);
+    }
+}
+
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch(std::ptr::from_ref(value).cast(), size_of_val(value));

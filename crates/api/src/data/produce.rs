@@ -12,7 +12,7 @@ use shoal_base::{
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Refusal, Replicas, Waiter, Written};
+use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -370,6 +370,18 @@ fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
 }
 
 impl Api {
+    /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
+    pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
+        let waiting = notices.filter_map(|notice| match *notice {
+            Notice::Written(waiter, _) => self.produces.waiting.get(place_of(waiter).0),
+            _ => None,
+        });
+        for Waiting { to, request, .. } in waiting {
+            prefetch_value(&**request);
+            self.connections.prefetch(to.connection);
+        }
+    }
+
     pub(crate) fn handle_written(
         &mut self,
         now: Now,

@@ -2,7 +2,7 @@
 //! followed by its batch. A turn that says very much makes several.
 
 use bytes::{Buf, Bytes};
-use shoal_base::{Batch, BatchError, BatchHeader, Frame, Offset, Threshold, mark, threshold};
+use shoal_base::{Batch, BatchError, BatchHeader, Frame, Offset, Threshold, mark, prefetch_room, threshold};
 use shoal_storage::Store;
 
 use crate::message::{Message, Session};
@@ -40,6 +40,7 @@ impl FrameWriter {
     pub fn batch(&mut self, batch: &Batch) {
         if batch.len() < SHARED_FROM.get() {
             self.tail.extend_from_slice(batch);
+            prefetch_room(&self.tail);
         } else {
             self.close_tail();
             mark!("replication: a large batch is sent without a copy");

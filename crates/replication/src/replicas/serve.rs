@@ -163,6 +163,11 @@ impl Replicas {
         self.contact.peers_just_fell_silent
     }
 
+    /// Those that [`Self::next_notice`] is about to give.
+    pub fn coming_notices(&self) -> impl Iterator<Item = &Notice> {
+        self.cx.notices.iter()
+    }
+
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.cx.notices.pop_front()
     }

@@ -17,6 +17,7 @@ use crate::wal::Spot;
 const OVERHEAD: u64 = 128;
 pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
+const HEADERS_AHEAD: usize = 12;
 const FINGERPRINTS_KEPT: usize = 1024;
 
 /// Positions count the bytes of all the batches that the tail has held, less those that were truncated.
@@ -234,13 +235,15 @@ impl Tail {
         let last = unflushed.find(|pack| pack.spot.is_some()).map_or(u64::MAX, |pack| pack.position);
         self.flushed = partition_near_end(&self.batches, |slot| slot.position <= last);
         self.unflushed_bytes = self.bytes_from(self.flushed);
-        let (mut number, packs) = (self.locate(start).0.unwrap_or(0), &self.packs);
-        self.batches.range(first..self.flushed).map(move |slot| {
-            while packs.get(number + 1).is_some_and(|next| next.position <= slot.position) {
-                number += 1;
+        let (number, slots) = (self.locate(start).0.unwrap_or(0), self.batches.range(first..self.flushed));
+        let batches = in_packs(&self.packs, number, slots);
+        // Nothing has touched their headers for a second.
+        let mut ahead = batches.clone();
+        ahead.by_ref().take(HEADERS_AHEAD).for_each(drop);
+        batches.inspect(move |_| {
+            if let Some(Packed { pack, at, .. }) = ahead.next() {
+                prefetch(pack[at..].as_ptr(), BatchHeader::SIZE);
             }
-            let Pack { position, bytes, spot } = &packs[number];
-            Packed { pack: bytes, at: (slot.position - position) as usize, spot: *spot }
         })
     }
 
@@ -304,6 +307,21 @@ impl Tail {
         shrink(&mut self.batches);
         shrink(&mut self.packs);
     }
+}
+
+/// The slots lie in closed packs, from that of this number on.
+fn in_packs<'a>(
+    packs: &'a VecDeque<Pack>,
+    mut number: usize,
+    slots: impl Iterator<Item = &'a Slot> + Clone,
+) -> impl Iterator<Item = Packed<'a>> + Clone {
+    slots.map(move |slot| {
+        while packs.get(number + 1).is_some_and(|next| next.position <= slot.position) {
+            number += 1;
+        }
+        let Pack { position, bytes, spot } = &packs[number];
+        Packed { pack: bytes, at: (slot.position - position) as usize, spot: *spot }
+    })
 }
 
 /// Nearly every reader is at the very end, where a binary search would only collect cache misses. So this gallops from there.

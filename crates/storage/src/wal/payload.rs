@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use shoal_base::{Batch, PartitionId, encode_onto};
+use shoal_base::{Batch, PartitionId, encode_onto, prefetch_room};
 
 use crate::change::{Change, Stored};
 
@@ -47,6 +47,7 @@ impl Payload {
             self.bytes.resize(COUNT_BYTES, 0);
         }
         self.entries += 1;
+        prefetch_room(&self.bytes);
         self.has_records |=
             matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..));
         self.has_commit |= matches!(change, Change::Commit(_));
