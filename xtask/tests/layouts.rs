@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item};
 
 /// The others encode only JSON, in which fields have names.
-const CRATES: [&str; 10] = [
+const CRATES: [&str; 11] = [
     "auth",
     "base",
     "groups",
@@ -20,6 +20,7 @@ const CRATES: [&str; 10] = [
     "quorum",
     "replication",
     "storage",
+    "tier",
     "transactions",
 ];
 

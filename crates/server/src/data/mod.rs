@@ -11,6 +11,7 @@ mod connection;
 mod disk;
 mod io_threads;
 mod links;
+mod object_store;
 mod parse_pool;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use self::disk::DiskLanes;
 use self::io_threads::IoThreads;
 pub use self::io_threads::Reports;
 use self::links::Links;
+use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
@@ -46,6 +48,7 @@ pub struct DataLoop {
     control: Mailbox<ControlMail>,
     parsers: ParsePool,
     disk: DiskLanes,
+    object_store: Option<ObjectStoreLane>,
     passwords: Workers,
     /// Each client port is in one of these two: it refuses connections until the broker can answer them.
     ports: Vec<(Port, Terms)>,
@@ -80,6 +83,7 @@ impl DataLoop {
             plane,
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
+            object_store: None,
             passwords: Workers::new("passwords", 1),
             io_threads: IoThreads::for_spare_cores(),
             bulk: BulkConnections::new(reactor.mailbox()),
@@ -101,6 +105,14 @@ impl DataLoop {
 
     pub fn with_floating_port(self, floating_port: Option<(Port, Terms)>) -> Self {
         Self { floating_port, ..self }
+    }
+
+    pub fn with_object_store(mut self, bucket: Option<shoal_bucket::Bucket>) -> Self {
+        if let Some(bucket) = bucket {
+            self.plane.use_object_store();
+            self.object_store = Some(ObjectStoreLane::new(bucket, self.reactor.mailbox()));
+        }
+        self
     }
 
     pub fn only_in_an_open_cluster(self, needs_open_cluster: bool) -> Self {
@@ -257,6 +269,7 @@ impl DataLoop {
             }
             DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
             DataOutput::Disk(job) => self.disk.run(job),
+            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
                 self.passwords
