@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_base::Now;
 use shoal_replication::Replicas;
+use shoal_storage::Log;
 
 use crate::Api;
 use crate::admin::ReadIndexNeed;
@@ -22,7 +23,7 @@ pub(crate) trait Handler: Guarded + Send {
     }
 
     /// A hint that it will soon be handled, so that it can bring into the cache what that takes.
-    fn expect(&self, _: &Replicas) {}
+    fn expect<'a>(&self, _: &'a Replicas, _producers: &mut Vec<(&'a Log, i64)>) {}
 
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {

@@ -7,6 +7,7 @@ use shoal_base::prefetch_value;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
 use shoal_replication::Replicas;
+use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use crate::admin::ReadIndexNeed;
@@ -108,9 +109,11 @@ impl Request {
     }
 
     /// A hint that these, which another core has parsed, will soon be handled. In one pass their cache misses overlap.
-    pub fn expect<'a>(requests: impl Iterator<Item = &'a Self> + Clone, replicas: &Replicas) {
-        requests.clone().for_each(|request| prefetch_value(&*request.handler));
-        requests.for_each(|request| request.handler.expect(replicas));
+    pub fn expect(requests: &[Self], replicas: &Replicas) {
+        requests.iter().for_each(|request| prefetch_value(&*request.handler));
+        let mut producers = Vec::with_capacity(requests.len());
+        requests.iter().for_each(|request| request.handler.expect(replicas, &mut producers));
+        Log::expect_producers(&producers);
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.

@@ -3,6 +3,7 @@
 mod batch;
 mod batches;
 mod cluster_time;
+mod copy_on_write;
 mod encoding;
 mod frame;
 mod guessers;
@@ -28,6 +29,7 @@ mod version;
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use batches::{Batches, Packer};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
+pub use copy_on_write::CopyOnWrite;
 pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
 pub use guessers::Guessers;

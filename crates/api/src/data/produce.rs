@@ -13,6 +13,7 @@ use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
+use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -205,14 +206,14 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn expect(&self, replicas: &Replicas) {
+    fn expect<'a>(&self, replicas: &'a Replicas, producers: &mut Vec<(&'a Log, i64)>) {
         for entry in self.entries.iter().take(self.entries.inline_size()) {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
             if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence)
             {
-                log.expect_producer(sequence.producer);
+                producers.push((log, sequence.producer));
             }
         }
     }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Sender};
+use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use super::Replicas;
@@ -210,15 +211,14 @@ impl Replicas {
         Ok(batch_bytes)
     }
 
-    /// Looking up a producer misses the cache three times, which is most of what a small batch costs a follower.
+    /// Looking up a producer misses the cache twice, which is most of what a small batch costs a follower.
     /// In a tight loop the processor overlaps those misses.
     fn take_appends(&mut self, from: BrokerId) -> Result<(), BadFrame> {
         let mut appends = std::mem::take(&mut self.appends);
         let with_log = |it: &Append| {
             Some((self.cx.store.log(it.session.partition)?, it.batch.header().sequence()?.producer))
         };
-        let ahead: SmallVec<[_; LOOK_AHEAD]> = appends.iter().filter_map(with_log).collect();
-        ahead.into_iter().for_each(|(log, producer)| log.expect_producer(producer));
+        Log::expect_producers(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends.iter().filter_map(with_log)));
 
         for Append { session, high_watermark, is_point, batch } in appends.drain(..) {
             let end = batch.header().end_offset();

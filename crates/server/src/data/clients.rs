@@ -54,7 +54,7 @@ impl Plane for DataPlane {
     }
 
     fn expect_requests(&self, requests: &[Request]) {
-        Request::expect(requests.iter(), self.replicas());
+        Request::expect(requests, self.replicas());
     }
 
     fn handle(&mut self, now: Now, input: DataInput) {

@@ -9,6 +9,7 @@ mod evicted;
 mod fingerprint;
 mod generation;
 mod producer_ids;
+mod producer_table;
 mod producers;
 mod remote;
 mod retention;
@@ -238,10 +239,11 @@ impl Log {
         self.state.producers.knows(producer)
     }
 
-    /// A hint that this producer's batch will soon be appended. Hints that are given together wait for memory
-    /// together, where the appends would wait one after another.
-    pub fn expect_producer(&self, producer: i64) {
-        self.state.producers.prefetch(producer);
+    /// A hint that batches of these producers will soon be appended to these logs. They then wait for memory together,
+    /// where the appends would wait one after another.
+    pub fn expect_producers(coming: &[(&Self, i64)]) {
+        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_entry(producer));
+        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_batches(producer));
     }
 
     pub(crate) fn producer_bytes(&self) -> TierBytes {

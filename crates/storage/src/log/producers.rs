@@ -1,17 +1,16 @@
 //! What each idempotent producer last wrote, so that a retry is recognised and a gap is refused.
 
-use std::collections::BTreeMap;
 use std::iter;
 use std::num::NonZero;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark, prefetch_value};
+use shoal_base::{BatchHeader, CopyOnWrite, LeaderEpoch, Moment, Offset, Sequence, mark, prefetch_value};
 
 use super::evicted::{Bounds, Evicted};
 use super::producer_ids::ProducerIds;
+use super::producer_table::ProducerTable;
 use super::tiers::{Tier, TierBytes};
 use super::transactions::SharedTransactions;
 
@@ -25,7 +24,7 @@ const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
 const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
-/// What a producer takes besides its batches: its entry in a map whose nodes are two-thirds full.
+/// What a producer takes besides its batches: its entry in a table that is three-fifths full.
 const PRODUCER_BYTES: u64 = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -281,9 +280,8 @@ impl Producer {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Producers {
-    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time. Clients
-    /// choose the keys, and could make them collide in any hash table that every run lays out alike.
-    known: Arc<BTreeMap<i64, Producer>>,
+    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
+    known: CopyOnWrite<ProducerTable<Producer>>,
     /// Those that expired. A producer that is not known, expired or evicted has never written to the log.
     forgotten: ProducerIds,
     evicted: Evicted,
@@ -298,8 +296,9 @@ pub(super) struct Producers {
 impl Producers {
     pub fn starting_with(past: &PastProducers) -> Self {
         let PastProducers { known, forgotten, evicted, .. } = past.clone();
-        let known = known.into_iter().filter(|(_, producer)| !producer.sent.is_empty()).collect();
-        let mut producers = Self { known: Arc::new(known), forgotten, evicted, ..Self::default() };
+        let known =
+            ProducerTable::from_iter(known.into_iter().filter(|(_, producer)| !producer.sent.is_empty()));
+        let mut producers = Self { known: known.into(), forgotten, evicted, ..Self::default() };
         producers.recount();
         producers
     }
@@ -317,7 +316,7 @@ impl Producers {
 
     /// Whether eviction has left the log unable to tell if the batch may be stored.
     pub fn is_unknowable(&self, sequence: Sequence, first_timestamp: i64) -> bool {
-        match self.known.get(&sequence.producer) {
+        match self.known.get(sequence.producer) {
             None => self.evicted.may_hold_date(sequence, first_timestamp),
             Some(producer) => {
                 producer.has_passed(sequence)
@@ -334,7 +333,7 @@ impl Producers {
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
-        let Some(producer) = self.known.get(&sequence.producer) else {
+        let Some(producer) = self.known.get(sequence.producer) else {
             let may_have_written = |id| self.forgotten.covers(id) || self.evicted.covers(id);
             return next_if(sequence.first == 0 || may_have_written(sequence.producer));
         };
@@ -354,7 +353,7 @@ impl Producers {
     /// The batches that had this sequence, newest first.
     pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
-        let awaited = self.known.get(&sequence.producer).into_iter().flat_map(Producer::awaited);
+        let awaited = self.known.get(sequence.producer).into_iter().flat_map(Producer::awaited);
         awaited.filter(move |sent| (sent.epoch, sent.first, sent.next_sequence()) == asked).map(|sent| {
             Original {
                 base_offset: sent.base_offset,
@@ -367,11 +366,11 @@ impl Producers {
 
     /// Where the producer's last batch ends.
     pub fn end_of(&self, producer: i64) -> Option<Offset> {
-        self.known.get(&producer).map(Producer::end_offset)
+        self.known.get(producer).map(Producer::end_offset)
     }
 
     pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
-        self.known.iter().filter_map(|(&producer, state)| {
+        self.known.sorted().filter_map(|(producer, state)| {
             let sent @ Sent { epoch, first, stamp, .. } = *state.sent.last()?;
             let last = sent.next_sequence().wrapping_sub(1) & i32::MAX;
             Some((Sequence { producer, epoch, first, last }, stamp.max_timestamp()))
@@ -379,12 +378,17 @@ impl Producers {
     }
 
     pub fn knows(&self, producer: i64) -> bool {
-        self.known.contains_key(&producer)
+        self.known.get(producer).is_some()
     }
 
-    /// Starts to bring the producer's state into the cache.
-    pub fn prefetch(&self, producer: i64) {
-        if let Some(Producer { sent, .. }) = self.known.get(&producer) {
+    /// Starts to bring the producer's entry into the cache.
+    pub fn prefetch_entry(&self, producer: i64) {
+        self.known.prefetch(producer);
+    }
+
+    /// The same for its batches, which takes its entry.
+    pub fn prefetch_batches(&self, producer: i64) {
+        if let Some(Producer { sent, .. }) = self.known.get(producer) {
             prefetch_value(sent.as_slice());
         }
     }
@@ -393,7 +397,7 @@ impl Producers {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
         let was_dropped = || self.evicted.covers(producer) || self.forgotten.covers(producer);
         let gaps_before = if gaps_before > 0 && was_dropped() { 0 } else { gaps_before };
-        let producer = Arc::make_mut(&mut self.known).entry(producer).or_default();
+        let producer = self.known.get_or_insert(producer, Producer::default);
         if !producer.sent.is_empty() {
             self.bytes[producer.tier()] -= producer.bytes();
         }
@@ -422,9 +426,9 @@ impl Producers {
     /// It spares the half whose batches are dated latest. One with a fast clock would otherwise raise the bound on
     /// evicted timestamps into the future, and the new batches of all the others would be refused until then.
     pub fn evict(&mut self, tier: Tier) -> u64 {
-        let members = self.known.iter().filter(|(_, producer)| producer.tier() == tier);
+        let members = self.known.sorted().filter(|(_, producer)| producer.tier() == tier);
         let mut members: Vec<_> =
-            members.map(|(&id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
+            members.map(|(id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
         let (half, count) = (members.len().div_ceil(2), members.len().div_ceil(4));
         // To cover more ids as expired gets no batch refused, so those give way first.
         if tier == Tier::IDS && self.forgotten.bytes() > 0 {
@@ -434,11 +438,13 @@ impl Producers {
         } else if count > 0 {
             members.select_nth_unstable(half - 1);
             members[..half].select_nth_unstable_by_key(count - 1, |&(_, end_offset, id)| (end_offset, id));
-            let known = Arc::make_mut(&mut self.known);
-            for (id, producer) in members[..count].iter().filter_map(|(.., id)| known.remove_entry(id)) {
+            let leaving = ProducerTable::from_iter(members[..count].iter().map(|&(.., id)| (id, ())));
+            for &(.., id) in &members[..count] {
+                let producer = self.known.get(id).expect("it is a member");
                 self.bytes[tier] -= producer.bytes();
                 self.evicted.add(id, producer.bounds(), producer.highest_sequence());
             }
+            self.known.retain(|id, _| leaving.get(id).is_none());
         }
         self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();
         count as u64
@@ -447,7 +453,7 @@ impl Producers {
     pub fn truncate(&mut self, to: Offset) {
         self.lap = self.lap.map(|(ends, end_then)| (ends, end_then.min(to)));
         self.evicted.truncate(to);
-        Arc::make_mut(&mut self.known).retain(|_, producer| {
+        self.known.retain(|_, producer| {
             producer.sent.retain(|sent| sent.end_offset() <= to);
             !producer.sent.is_empty()
         });
@@ -467,9 +473,9 @@ impl Producers {
 
     /// Lets the producers expire that have written nothing beyond this offset.
     fn forget(&mut self, silent_from: Offset) {
-        let known = Arc::make_mut(&mut self.known);
-        let expired = known.extract_if(.., |_, producer| producer.end_offset() <= silent_from);
+        let expired = self.known.sorted().filter(|(_, producer)| producer.end_offset() <= silent_from);
         expired.for_each(|(id, _)| self.forgotten.add(id));
+        self.known.retain(|_, producer| producer.end_offset() > silent_from);
         self.evicted.expire(silent_from, &mut self.forgotten);
         self.recount();
     }
@@ -488,7 +494,7 @@ impl Producers {
 
     /// What a log would lack if it had only the batches from `start` on.
     pub fn before(&self, start: Offset) -> PastProducers {
-        let earlier = self.known.iter().filter_map(|(&id, producer)| {
+        let earlier = self.known.sorted().filter_map(|(id, producer)| {
             let sent: Vec<_> = producer.sent.iter().copied().filter(|it| it.end_offset() <= start).collect();
             (!sent.is_empty()).then_some((id, Producer { sent, ..*producer }))
         });
@@ -561,19 +567,5 @@ mod tests {
         let checksum = NonZero::new(u32::MAX);
         let again: Sent = shoal_base::decode(&shoal_base::encode(&Sent { checksum, ..sent })).unwrap();
         assert_eq!((again.count, again.checksum, again.stamp.max_timestamp()), (u32::MAX, checksum, 7));
-    }
-
-    #[test]
-    fn no_hash_decides_where_a_producer_is_kept() {
-        let mut producers = Producers::default();
-        for producer in 0..100 {
-            let sequence = Sequence { producer, epoch: 0, first: 0, last: 0 };
-            producers.note(
-                NewBatch::wrap(b"", 1, 0, Some(sequence)).place(producer, LeaderEpoch(0)).header(),
-                0,
-                0,
-            );
-        }
-        assert!(producers.known.keys().is_sorted());
     }
 }
