@@ -137,7 +137,6 @@ mod tests {
             }
             table.retain(|id, _| id % 3 != 0);
             twin.retain(|id, _| id % 3 != 0);
-            assert!("{}", table.overflow.len());
             let bytes = shoal_base::encode(&table);
             assert_eq!(bytes, shoal_base::encode(&twin));
             let read: ProducerTable<i64> = shoal_base::decode(&bytes).unwrap();
