@@ -52,6 +52,10 @@ impl<V> ProducerTable<V> {
         if self.len >= self.places.len() / 4 * 3 && self.get(id).is_none() {
             self.retain(|_, _| true);
         }
+        self.get_or_put(id, new)
+    }
+
+    fn get_or_put(&mut self, id: i64, new: impl FnOnce() -> V) -> &mut V {
         let place = self.find(id);
         let new = || {
             self.len += 1;
@@ -95,7 +99,7 @@ impl<V> FromIterator<(i64, V)> for ProducerTable<V> {
         let entries = Vec::from_iter(entries);
         let places = iter::repeat_with(|| None).take(2 * entries.len() + LEAST_PLACES).collect();
         let mut table = Self { places, ..Self::default() };
-        entries.into_iter().for_each(|(id, value)| _ = table.get_or_insert(id, || value));
+        entries.into_iter().for_each(|(id, value)| _ = table.get_or_put(id, || value));
         table
     }
 }
