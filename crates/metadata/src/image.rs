@@ -94,6 +94,7 @@ impl Image {
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
+        records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
         records
     }
 
@@ -134,10 +135,10 @@ impl Image {
 
     /// Whether every in-sync replica is on another disk than it was, or on one that has gone back.
     pub fn has_only_forgetful_disks(&self, partition: &Partition) -> bool {
-        let has_gone_back = |id| self.disk_of(id).is_some_and(LogDisk::has_gone_back);
+        let is_old = |id| self.disk_of(id).is_some_and(LogDisk::needs_override);
         partition.replicas.iter().all(|replica| match replica.replica_state {
             ReplicaState::Trusted => false,
-            ReplicaState::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
+            ReplicaState::Suspect => replica.missing_disk.is_some() || is_old(replica.broker),
             ReplicaState::Behind => true,
         })
     }
@@ -349,6 +350,13 @@ impl Image {
             Record::DiskContradicted(id) => self.edit_broker(id, |it| {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
+            Record::DisksMoved => {
+                for id in Vec::from_iter(self.brokers.keys().copied()) {
+                    self.edit_broker(id, |it| {
+                        it.registration.disk.iter_mut().for_each(LogDisk::take_for_moved)
+                    });
+                }
+            }
             Record::BrokerGone(id) => self.gone.extend(self.brokers.contains_key(&id).then_some(id)),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
@@ -365,6 +373,7 @@ impl Image {
                 let (config, partitions, floors, pinned, election_histories) = Default::default();
                 let topic = Topic {
                     began_narrow: false,
+                    mirror: None,
                     id,
                     uuid,
                     name,
@@ -381,6 +390,11 @@ impl Image {
             }
             Record::TopicConfigured(id, config) => {
                 self.edit_topic(id, |topic| topic.config = *config);
+                self.inherit(id);
+                delta.topics.push(id);
+            }
+            Record::TopicMirrored(id, mirror) => {
+                self.edit_topic(id, |topic| topic.mirror = Some(mirror));
                 self.inherit(id);
                 delta.topics.push(id);
             }
@@ -516,7 +530,12 @@ impl Image {
     /// Works out the topic's config from its own values and the cluster's defaults. Returns whether that changed it.
     fn inherit(&mut self, id: TopicId) -> bool {
         let changed = self.topic(id).and_then(|topic| {
-            Some(topic.config.over(self.settings.defaults_of(&topic.name)?)).filter(|it| *it != topic.config)
+            let mut config = topic.config.over(self.settings.defaults_of(&topic.name)?);
+            // It starts where its source does, so nothing in it expires by itself.
+            if topic.is_mirrored() {
+                (config.retention.max_age, config.retention.max_bytes) = (None, None);
+            }
+            Some(config).filter(|it| *it != topic.config)
         });
         changed.map(|config| self.edit_topic(id, |topic| topic.config = config)).is_some()
     }

@@ -44,8 +44,12 @@ pub enum Refusal {
     OutOfOrderSequence,
     #[error("the producer has a newer epoch")]
     StaleProducerEpoch,
+    #[error("the producer has a transaction open, and the batch is not transactional")]
+    OutsideTransaction,
     #[error("the producer's state was evicted, and the batch may have been stored before")]
     EvictedProducer,
+    #[error("the log does not end where a mirror's batches begin")]
+    EndsElsewhere,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,11 +10,17 @@ use crate::harness::{Expect, Folder};
 
 pub struct Kafka {
     pub address: String,
-    _process: Process,
+    process: Option<Process>,
 }
 
 impl Kafka {
+    pub const PASSWORD: &str = PASSWORD;
+
     pub fn start(folder: &Folder) -> Self {
+        Self::start_with(folder, "")
+    }
+
+    pub fn start_with(folder: &Folder, more_settings: &str) -> Self {
         let [address, inner, controller] = [(); 3].map(|()| private_address(1).to_string());
         let (file, logs) = (folder.join("kafka.properties"), folder.join("kafka"));
         let settings = format!(
@@ -34,10 +40,14 @@ impl Kafka {
             auto.create.topics.enable=false
             offsets.topic.replication.factor=1
             offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
             group.initial.rebalance.delay.ms=0
             group.consumer.assignment.interval.ms=0
             group.consumer.assignor.offload.enable=false
-            log.cleaner.dedupe.buffer.size=2097152",
+            log.cleaner.dedupe.buffer.size=2097152
+            {more_settings}",
             logs.display()
         );
         fs::write(&file, settings).unwrap();
@@ -45,12 +55,20 @@ impl Kafka {
         format.args(["kafka.tools.StorageTool", "format", "-t", "differentialdifferentA", "-c"]).arg(&file);
         format.args(["--add-scram", &format!("SCRAM-SHA-256=[name=admin,password={PASSWORD}]")]);
         folder.start("kafka", &mut format).succeeds();
+        let mut kafka = Self { address, process: None };
+        kafka.restart(folder);
+        kafka
+    }
 
+    /// It is killed first.
+    pub fn restart(&mut self, folder: &Folder) {
+        self.process = None;
         let mut broker = java("java-tools");
-        broker.args(["-Dorg.slf4j.simpleLogger.log.kafka.server=info", "kafka.Kafka"]).arg(&file);
-        let mut process = folder.start("kafka", &mut broker);
-        process.prints("Kafka Server started");
-        Self { address, _process: process }
+        broker
+            .args(["-Dorg.slf4j.simpleLogger.log.kafka.server=info", "kafka.Kafka"])
+            .arg(folder.join("kafka.properties"));
+        _ = fs::remove_file(folder.join("kafka.log"));
+        self.process.insert(folder.start("kafka", &mut broker)).prints("Kafka Server started");
     }
 }
 
