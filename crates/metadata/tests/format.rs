@@ -129,6 +129,11 @@ fn one_of_each_kind() -> Vec<Record> {
         ),
         Record::DisksMoved,
         Record::Tiering(TierChange::TroubleReported(broker, Some(StoreTrouble::Away("late".into()))).into()),
+        Record::TopicMirrored(
+            topic,
+            shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }
+                .into(),
+        ),
     ]
 }
 
@@ -190,6 +195,7 @@ fn records_and_images_keep_their_bytes() {
         kind 44: 73d29f0a
         kind 45: cde8915c
         kind 46: e940e9c2
+        kind 47: a5779a52
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);

@@ -6,8 +6,8 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, NameFilter, Operation, QuotaEntity,
-    QuotaKey, Settings, SubjectId, TopicConfig,
+    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, MirrorChange, NameFilter, Operation,
+    QuotaEntity, QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
 /// Their hashes are on record, so new kinds go at the end.
@@ -71,6 +71,9 @@ impl Subjects {
                 Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))
             }
             Admin::CreateTopic { name, .. } => Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()]),
+            Admin::Mirror(change) if let MirrorChange::Create { name, .. } = &**change => {
+                Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()])
+            }
             Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake, ..Self::default() },
             Admin::DeleteRecords { .. } => Self { namesake, ..Self::default() },
             Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),

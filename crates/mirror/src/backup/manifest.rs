@@ -1,0 +1,87 @@
+//! What a backup holds, and where. It is written last, so a backup that was interrupted has none and does not count.
+//!
+//! ```text
+//! backups/NAME.json    a manifest on one line, and its hash on the next
+//! records/NAME/N       batches of many partitions, as their leaders gave them. Later backups may use them too.
+//! ```
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use shoal_base::Offset;
+
+use crate::catalog::{Catalog, Quota};
+use crate::commits::Groups;
+use crate::ends::{Bounds, Digest, Key};
+
+/// It rises if an older binary could misread a manifest.
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Its number among the backups of its folder, and some random digits.
+    pub name: String,
+    /// Every write that had been acknowledged by then is in it.
+    pub began_unix_ms: i64,
+    pub catalog: Catalog,
+    pub settings: BTreeMap<String, String>,
+    pub quotas: Vec<Quota>,
+    pub groups: Groups,
+    /// By topic, and in the order of the partitions.
+    pub logs: BTreeMap<String, Vec<Log>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Log {
+    pub bounds: Bounds,
+    pub last: Option<Digest>,
+    /// In order.
+    pub extents: Vec<Extent>,
+}
+
+/// Some batches of one partition, in one object.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Extent {
+    pub object: String,
+    pub position: u64,
+    pub bytes: u64,
+    /// A batch's own does not cover its offset.
+    pub checksum: u32,
+    pub end: Offset,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Seal {
+    format: u32,
+    blake3: String,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Vec<u8> {
+        let json = serde_json::to_vec(self).expect("our own types always encode");
+        let seal = Seal { format: FORMAT, blake3: blake3::hash(&json).to_string() };
+        [json, serde_json::to_vec(&seal).expect("likewise")].join(&b'\n')
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let (json, seal) =
+            bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').context("it is cut short")?);
+        let Seal { format, blake3 } = serde_json::from_slice(seal).context("its end is damaged")?;
+        ensure!(format <= FORMAT, "it is of format {format}, which needs a later release of Shoal");
+        ensure!(blake3::hash(json).to_string() == blake3, "it is damaged");
+        Ok(serde_json::from_slice(json)?)
+    }
+
+    pub fn log(&self, key: &Key) -> &Log {
+        &self.logs[&key.topic.text][key.index as usize]
+    }
+
+    pub fn log_mut(&mut self, key: &Key) -> &mut Log {
+        &mut self.logs.get_mut(&key.topic.text).expect("a key is of a listed topic")[key.index as usize]
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
+        self.logs.values().flatten().flat_map(|log| &log.extents)
+    }
+}

@@ -1,0 +1,117 @@
+//! `shoal backup` and `shoal restore`: a whole cluster into an object store while it runs, and out of it into a new one.
+
+use std::num::NonZero;
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use shoal_metadata::words::count;
+use shoal_mirror::{Cluster, News, Reach, Store, Summary};
+
+use super::copying::{Meter, Scope, size};
+use crate::connect::Connect;
+use crate::print::{Format, Table};
+
+pub const EXAMPLES: &str = "\
+Every hour:    shoal backup --to s3://bucket/production --keep 48
+What there is: shoal backup list --to s3://bucket/production
+Into a new cluster: shoal restore --from s3://bucket/production";
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// A folder, or s3://, gs:// or az:// with a bucket and a prefix
+    #[arg(long, global = true, alias = "from", env = "SHOAL_BACKUPS", value_name = "URL")]
+    to: Option<String>,
+    // Gains a backup that shares no object with an earlier one; no gain was measured. It is off because it copies every
+    // record again. Give it after the cluster has lost records, or an object was damaged. See journal/backup.md.
+    /// Copy everything, and not only what the last backup lacks
+    #[arg(long)]
+    full: bool,
+    // Gains a bound on what the store holds; no gain was measured. It is off because it deletes backups. Give it wherever
+    // backups are made by the clock. See journal/backup.md.
+    /// Afterwards, delete all but so many of the newest backups
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<NonZero<usize>>,
+    #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show the backups in the store. It needs no cluster
+    List,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// What `shoal backup` was given as --to
+    #[arg(long, env = "SHOAL_BACKUPS", value_name = "URL")]
+    from: String,
+    /// Its name or number [default: the newest]
+    #[arg(long, value_name = "NAME")]
+    backup: Option<String>,
+    #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
+    copies: super::copying::Copies,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: BackupArgs) -> Result<()> {
+    let store = Store::open(&to.context("name a folder or a bucket with --to")?)?;
+    if let Some(Action::List) = action {
+        return connect.run_unchecked(async |_| format.show(&store.list().await?, |all| list(all)));
+    }
+    connect.run_in_parallel(async |client| {
+        let (source, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
+        let summary =
+            store.back_up(source, &scope.options(None), full, |news: News| meter.tell(&news)).await?;
+        meter.end(&summary, |it| format!("Backup {} holds {}.", it.name, contents(it)))?;
+        match keep {
+            Some(keep) => {
+                format.done(format!("Deleted {}.", count(store.prune(keep.get()).await?, "older backup")))
+            }
+            None => Ok(()),
+        }
+    })
+}
+
+pub fn restore(RestoreArgs { from, backup, scope, copies, format, connect }: RestoreArgs) -> Result<()> {
+    let store = Store::open(&from)?;
+    connect.run_in_parallel(async |client| {
+        let (target, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
+        let (name, options) = (backup.as_deref().map(str::trim), scope.options(copies.copies));
+        let summary = store.restore(name, target, options, |news: News| meter.tell(&news)).await?;
+        meter.end(&summary, |it| {
+            let mut table = Table::new(&["topic", ">partition", ">start", ">end"]);
+            for Reach { topic, partition, start, end } in &it.partitions {
+                table.row(&[topic, partition, start, end]);
+            }
+            format!("Restored backup {} of {}, with {}.\n{}", it.name, date(it), contents(it), table.or(""))
+        })
+    })
+}
+
+fn list(summaries: &[Summary]) -> String {
+    let mut table = Table::new(&["backup", "began", ">partitions", ">groups", ">size"]);
+    for it in summaries {
+        table.row(&[&it.name, &date(it), &it.partitions.len(), &it.groups, &size(it.bytes)]);
+    }
+    table.or("There is no backup there.")
+}
+
+fn contents(summary: &Summary) -> String {
+    format!("{} in {}", size(summary.bytes), count(summary.partitions.len(), "partition"))
+}
+
+fn date(summary: &Summary) -> String {
+    format!("{:.0}", Timestamp::from_millisecond(summary.began_unix_ms).unwrap_or_default())
+}
