@@ -105,6 +105,11 @@ impl<'a> Draft<'a> {
     }
 
     pub fn push(&mut self, record: Record) {
+        assert!(
+            record.since() <= self.image.version,
+            "{record:?} is too new for version {}",
+            self.image.version
+        );
         self.image.apply(record.clone(), &mut self.delta);
         self.records.push(record);
         self.delta.partitions.clear();

@@ -105,3 +105,13 @@ pub enum Record {
     Tiering(Box<crate::TierChange>),
     TopicMirrored(TopicId, Box<crate::Mirror>),
 }
+
+impl Record {
+    /// The cluster version from which it may be written. An older broker could not read it.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Tiering(_) | Self::TopicMirrored(..) => Version::SECOND,
+            _ => Version::FIRST,
+        }
+    }
+}
