@@ -7,7 +7,9 @@ import time
 from confluent_kafka import Producer
 
 bootstrap, _, topic, partitions, seconds, *backoff_ms = sys.argv[1:]
-producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": topic} | {"retry.backoff.ms": it for it in backoff_ms})
+producer = Producer(
+    {"bootstrap.servers": bootstrap, "transactional.id": topic} | {"retry.backoff.ms": it for it in backoff_ms}
+)
 producer.init_transactions()
 # Without this its first records wait a second for the topic's metadata.
 producer.list_topics(topic)

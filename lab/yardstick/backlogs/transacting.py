@@ -50,7 +50,9 @@ def rack_fails(session: Session) -> Iterator[Json]:
     each(Broker.start, session.brokers[3:])
     session.expect("every broker", lambda: session.live_brokers() == count)
     session.create({"tail": [[(first + n) % count for n in range(3)] for first in range(session.row.partitions)]})
-    with subprocess.Popen(load(session, "tail", "tail", session.row.size), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as tail:
+    with subprocess.Popen(
+        load(session, "tail", "tail", session.row.size), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as tail:
         assert tail.stdout and tail.stdin
         tail.stdout.readline()
         time.sleep(SETTLING_S)
