@@ -65,6 +65,8 @@ impl Bucket {
 fn parse(url: &str) -> io::Result<Url> {
     let parsed = match url.contains("://") {
         true => Url::parse(url).ok(),
+        // A slash is missing from a URL.
+        false if url.split('/').next().is_some_and(|first| first.contains(':')) => None,
         // Parsing it again resolves any `..`.
         false if !url.is_empty() => {
             Url::from_file_path(std::path::absolute(url)?).ok().and_then(|it| Url::parse(it.as_str()).ok())

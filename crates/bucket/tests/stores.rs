@@ -59,7 +59,7 @@ fn a_server_that_refuses_is_not_taken_for_an_empty_one() {
 #[test]
 fn a_mistaken_url_is_refused_in_words() {
     let error = |url| Bucket::open_with(url, []).unwrap_err().to_string();
-    for url in ["", "s3://", "ftp://host/x", "https://example.com/bucket", "file://host/x"] {
+    for url in ["", "s3://", "s3:/bucket", "ftp://host/x", "https://example.com/bucket", "file://host/x"] {
         assert!(error(url).contains("s3://BUCKET/PREFIX"), "{url}");
     }
     for url in ["s3://key:hunter2@bucket", "s3://bucket?region=x", "s3://host:9000/bucket"] {

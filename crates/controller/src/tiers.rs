@@ -154,9 +154,9 @@ pub fn check_defaults(image: &Image, settings: &Settings) -> Result<(), Refusal>
 /// For a topic that is to be given this config.
 pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(), Refusal> {
     let (topic, is_wanted) = (image.topic_named(name), config.tiering.is_enabled);
-    let is_unfit = |(id, trouble): &(_, &_)| image.is_live(*id) && !matches!(trouble, StoreTrouble::Away(_));
-    let unfit = image.tiers.troubles.iter().map(|(&id, trouble)| (id, trouble)).filter(is_unfit);
-    let unfit = Vec::from_iter(unfit.map(|(id, _)| id));
+    let mut troubles = image.tiers.troubles.iter();
+    let unfit =
+        troubles.find(|&(&id, trouble)| image.is_live(id) && !matches!(trouble, StoreTrouble::Away(_)));
     let was_tiered = topic.is_some_and(|it| it.config.tiering.is_enabled);
     // Uploads that were never recorded would otherwise bring back what the topic deletes before it is tiered again.
     let objection = if was_tiered && !is_wanted {
@@ -170,12 +170,11 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
     } else if Topic::is_internal(name) {
         "An internal topic stays local; leave remote.storage.enable out.".to_owned()
     } else if image.tiers.store.is_none() {
-        "remote.storage.enable needs an object store, and no broker has reached one; start every broker with --object-store."
+        "remote.storage.enable needs an object store, and no broker has reached one yet; if every broker has --object-store, try again or see their logs."
             .to_owned()
-    } else if !unfit.is_empty() {
+    } else if let Some((id, trouble)) = unfit {
         format!(
-            "remote.storage.enable needs every broker to have the cluster's object store; see what `shoal status` says of {}.",
-            words::brokers(&unfit)
+            "remote.storage.enable needs every broker to have the same --object-store, but for broker {id} {trouble}."
         )
     } else {
         return Ok(());

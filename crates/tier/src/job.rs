@@ -193,7 +193,6 @@ impl Place<'_> {
         let mut page = self.list(after, PAGE.get())?;
         let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
         if let Some(last) = page.objects.last().filter(|_| !page.is_whole).filter(is_early) {
-            mark!("tier: a search by time bisects the names");
             let (mut low, mut high, step) = (last.name.base, before, ((page.reach() - after) / 2).max(1));
             while high - low > step {
                 let middle = low + (high - low) / 2;

@@ -65,9 +65,7 @@ impl Listing {
 fn fits_until(log: &Log, name: &Name) -> Offset {
     match name.last {
         Some(last) if name.end > log.end() || log.reign_at(name.end - 1).is_some() => {
-            let until = log.end_of_reign(last).map_or(0, |end| end.min(name.end));
-            mark!("tier: an object holds records that its partition has lost", if until < name.end);
-            until
+            log.end_of_reign(last).map_or(0, |end| end.min(name.end))
         }
         _ => name.end,
     }

@@ -202,7 +202,9 @@ impl Tiering {
             self.stir_at = earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at)]);
         }
         if mem::take(&mut self.leading.has_news) || is_stirred && self.requests(image).next().is_some() {
-            self.ask_at = earliest([self.ask_at, Some(now.at + GATHER)]);
+            // Tiered topics are refused until the store is on record.
+            let gather = if image.tiers.store.is_some() { GATHER } else { Duration::ZERO };
+            self.ask_at = earliest([self.ask_at, Some(now.at + gather)]);
         }
         if self.ask_at.take_if(|at| *at <= now.at).is_some() {
             let proposals = self.leading.proposals(image);

@@ -39,6 +39,8 @@ pub enum Rule {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tiers {
+    /// At most three.
+    pub offsets: u8,
     pub epochs: u8,
     pub uploads: u8,
     /// Elections that lose the end of the log.
@@ -84,6 +86,7 @@ pub struct State {
     known_from: u8,
     /// How far another replica had deleted when tiering began.
     other_start: u8,
+    has_deleted_elsewhere: bool,
     upload: Option<Object>,
     late_upload: Option<Object>,
     store: List<Object, 4>,
@@ -209,7 +212,7 @@ impl Model for Tiers {
     fn actions(&self, it: &State, steps: &mut Vec<Step>) {
         let mut allow = |step, condition: bool| steps.extend(condition.then_some(step));
         let is_untouched = it.uploads == 0 && it.epoch == 1 && it.wanted == Tier::default();
-        allow(Step::Write, usize::from(it.end) < OFFSETS);
+        allow(Step::Write, it.end < self.offsets);
         allow(Step::DeleteElsewhere, self.was_local && is_untouched && it.other_start < it.end);
         allow(Step::HearOfOtherStart, it.local_start < it.other_start);
         for end in it.wanted.end + 1..=it.end {
@@ -240,7 +243,10 @@ impl Model for Tiers {
         let mut it = *state;
         match step {
             Step::Write => (it.records[usize::from(it.end)], it.end) = (it.epoch, it.end + 1),
-            Step::DeleteElsewhere => (it.other_start, it.deleted) = (it.other_start + 1, it.other_start + 1),
+            Step::DeleteElsewhere => {
+                (it.other_start, it.deleted) = (it.other_start + 1, it.other_start + 1);
+                it.has_deleted_elsewhere = true;
+            }
             Step::HearOfOtherStart => it.local_start = it.other_start,
             Step::BeginUpload { end } => {
                 let (base, mut records) = (it.wanted.end, it.records);
@@ -335,7 +341,7 @@ impl Model for Tiers {
             Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
                 // A garbled upload of records that were deleted just then raises a false alarm.
-                let is_garbled = it.other_start > 0 && it.store.iter().any(|object| object.is_garbled);
+                let is_garbled = it.has_deleted_elsewhere && it.store.iter().any(|object| object.is_garbled);
                 !is_settled
                     || is_garbled
                     || it.has_forgotten

@@ -6,6 +6,7 @@ use shoal_model::tiers::{Rule, Tiers};
 use table::{holds, needs};
 
 const ELECTIONS: Tiers = Tiers {
+    offsets: 2,
     epochs: 2,
     uploads: 2,
     losses: 0,
@@ -15,17 +16,20 @@ const ELECTIONS: Tiers = Tiers {
     without: None,
 };
 const LOSSES: Tiers = Tiers { epochs: 3, losses: 2, was_local: false, ..ELECTIONS };
-const ROLLBACK: Tiers =
-    Tiers { epochs: 3, losses: 1, rollbacks: 1, uploads: 1, was_local: false, ..ELECTIONS };
+const ROLLBACK: Tiers = Tiers { epochs: 3, losses: 1, rollbacks: 1, was_local: false, ..ELECTIONS };
 const FORGETFUL_STORE: Tiers = Tiers { epochs: 2, losses: 1, store_forgets: true, ..ELECTIONS };
 
 holds! {
-    a_deposed_leader_harms_nothing: ELECTIONS;
+    a_deposed_leader_harms_nothing: Tiers { offsets: 3, ..ELECTIONS };
     uploaded_records_outlast_every_copy_twice: LOSSES;
     objects_that_the_metadata_has_forgotten_are_found_again: ROLLBACK;
-    #[ignore = "takes two minutes of one core"]
-    the_same_with_two_uploads: Tiers { uploads: 2, ..ROLLBACK };
     a_missing_object_is_never_replaced_by_another_history: FORGETFUL_STORE;
+    #[ignore = "takes a minute of one core"]
+    losses_with_three_offsets: Tiers { offsets: 3, ..LOSSES };
+    #[ignore = "takes minutes"]
+    a_rollback_with_three_offsets: Tiers { offsets: 3, ..ROLLBACK };
+    #[ignore = "takes a minute of one core"]
+    a_missing_object_with_three_offsets: Tiers { offsets: 3, ..FORGETFUL_STORE };
 }
 
 needs! {
