@@ -64,6 +64,9 @@ impl Handler for AddPartitionsToTxnRequest {
                 true => Err(ErrorCode::TopicAuthorizationFailed),
                 false => call.to.rights.topic(image, Operation::Write, &asked.name),
             };
+            // Its marker would take an offset that belongs to the source's next record.
+            let topic =
+                topic.and_then(|topic| topics::refuse_mirrored(topic).map(|()| topic).map_err(|it| it.code));
             for &index in &asked.partitions {
                 let id = topic.and_then(|topic| topics::partition_of(topic, index));
                 errors.push(id.map(|id| partitions.insert(id)).err());

@@ -1,9 +1,9 @@
 //! Transactions from their producer's side. Broker 0 leads and coordinates everything at first, and broker 1 can take over.
 
-use shoal_base::{Batch, BrokerId, PartitionId, ProducerEpoch, Sequence};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, PartitionId, ProducerEpoch, Sequence};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::*;
-use shoal_metadata::{Partition, Record, Settings, Topic};
+use shoal_metadata::{Mirror, Partition, Record, Settings, Topic};
 use shoal_records::Codec;
 use uuid::Uuid;
 
@@ -516,4 +516,15 @@ fn a_timeout_may_be_as_long_as_the_cluster_allows() {
     assert_eq!([-1, 0, 900_001].map(|ms| ask(cluster, ms)), [Err(InvalidTransactionTimeout); 3]);
     cluster.set("transaction.max.timeout.ms", "3600000");
     assert_eq!(ask(cluster, 3_600_000), Ok(()));
+}
+
+#[test]
+fn a_mirrored_partition_cannot_be_added_and_so_gets_no_marker() {
+    let cluster = &mut cluster();
+    let mirror = Mirror { source: "elsewhere".into(), first_epoch: LeaderEpoch(0), is_promoted: false };
+    cluster.commit([Record::TopicMirrored(partition(0).topic, Box::new(mirror))]);
+    let mut producer = Producer::new(cluster, Explicit);
+    assert_eq!(producer.write(cluster, 0), Err(PolicyViolation));
+    assert_eq!(producer.end(cluster, false), Err(InvalidTxnState));
+    assert_eq!(cluster.brokers[0].replicas.log(partition(0)).unwrap().end(), 0);
 }
