@@ -209,7 +209,6 @@ impl State {
         }
         let is_ours = producer == self.producer.id && self.may_have(partition);
         if is_ours && !self.is_open() {
-            mark!("transactions: a leader tells of a transaction that began without a write");
             self.began_unix_ms = Some(cx.unix_ms);
             self.open.insert(partition);
         }

@@ -74,11 +74,15 @@ fn list(transactions: &[Transaction], all: bool) -> String {
             &it.transactional_id,
             &it.state,
             &age(it),
-            &seconds(it.timeout_ms.into()),
+            &print::list(it.is_unfinished().then(|| seconds(it.timeout_ms.into()))),
             &print::list(it.partitions.keys()),
         ]);
     }
-    table.or(if all { "There are no transactional ids." } else { "No transaction is open." })
+    table.or(if all {
+        "There is no transactional id that you may describe."
+    } else {
+        "No transaction that you may describe is open."
+    })
 }
 
 fn describe(transaction: &Transaction) -> String {

@@ -53,7 +53,7 @@ fn kafka_streams_bills_each_trip_once() {
 fn an_operator_finds_what_holds_readers_up_and_aborts_it() {
     let mut cluster = Cluster::of(3);
     cluster.create_topic("invoices", 1);
-    assert_eq!(cluster.shell("shoal transaction"), "No transaction is open.\n");
+    assert_eq!(cluster.shell("shoal transaction"), "No transaction that you may describe is open.\n");
     let mut stuck =
         cluster.folder.start("stuck", &mut python("clients/python/stuck.py", &cluster.bootstrap()));
     stuck.prints("open");
