@@ -16,6 +16,7 @@ They sit behind one pointer that stays null in a log without transactions. The l
 | How a new replica learns all this | From the batches. Only what lies before the leader's start is sent | Sending the leader's table: it grows with the aborted transactions, and would have to be rewound to any offset. |
 | How a copy of a compacted log knows what was committed | Whatever lies before the purged offset was. A marker is purged as a tombstone is, and outlasts its records | Clearing the transactional bit of committed batches: replicas compact at different times, and would then find each other's checksums wrong. |
 | A repair that brings aborted records back | Their empty headers stay until the marker is purged, so every copy has the entry | Dropping them at once: a copy built from that log has no entry, and serves the patch. |
+| A marker that is given up as unreadable | Only then does the leader send its table, once the follower has passed the gap, and again with each session | Putting markers among the empty batches of the gap: the leader keeps nothing of commits, and a gap of one offset has room for one batch. |
 | The path between a leader and a coordinator | Their link, or else the control planes | Dialling a link on demand: health reports and suspicions count every link's peer. Brokers of one rack have no link, so their messages take two more hops between threads. That is not measured. |
 | Retention and an open transaction | It waits, unless a replica's disk is full | Never waiting, as in Kafka: a reader that is right at the end loses part of a transaction. Always waiting: the marker needs the room that retention would make. |
 
@@ -39,10 +40,6 @@ The appends differ by less than the machine's noise. A read walks headers only w
 - **That retention need not know of transactions.** The simulator saw the last stable offset pass an open transaction in 4 of the first 500 seeds. Tiered topics had the same gap in code of their own, which showed once the seeds tiered their outputs.
 - **That a truncation could undo markers first and aborted entries afterwards.** With a commit and then an abort of one producer cut off, the second step reopened the wrong transaction. The twin in `storage/tests/store/transactions.rs` found it.
 - **That last markers could count towards the bound.** They never expire, so 4,096 in each of a thousand logs would have refused transactions for good. There are now 256, and only aborted transactions count.
-
-## What is left
-
-A marker that is given up by `unclean.record.skip.enable` is lost to replicas that are built afterwards. The leader could restore an abort marker from its table, but keeps nothing of commits.
 
 ## In the simulator
 

@@ -183,6 +183,14 @@ impl Follower {
                 return self.show(cx);
             }
             FromLeader::Diverged(history) => cut_back(cx, id, cx.log(id).parting_from(&history)),
+            FromLeader::Transactions { end, transactions, purged }
+                if self.has_begun() && end == cx.log(id).end() =>
+            {
+                return cx.store.correct_transactions(id, transactions, purged);
+            }
+            // The next session begins with them.
+            FromLeader::Transactions { .. } if self.has_begun() => true,
+            FromLeader::Transactions { .. } => return,
             FromLeader::RestartWith { start, history, past, transactions } => {
                 return self
                     .handle(cx, FromLeader::Restart { start, history, past: past.with(transactions) });

@@ -223,6 +223,12 @@ pub enum FromLeader {
         past: PastProducers,
         transactions: SharedTransactions,
     },
+    /// Since version 10: records before your log's `end` were given up, and markers may have been among them.
+    Transactions {
+        end: Offset,
+        transactions: SharedTransactions,
+        purged: Offset,
+    },
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.
@@ -240,6 +246,7 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
+            Self::Transactions { transactions, .. } => transactions.get().bytes() as usize,
             Self::RestartWith { past, history, transactions, .. } => {
                 (past.bytes() + history.bytes() + transactions.get().bytes()) as usize
             }

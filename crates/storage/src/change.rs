@@ -50,6 +50,8 @@ pub(crate) enum Change {
     },
     /// Likewise.
     AdoptWith(Box<Transferred>, SharedTransactions),
+    /// Since version 10: what the leader knows of the transactions up to the log's end, and how far its log is purged.
+    Transactions(SharedTransactions, Offset),
 }
 
 impl Change {
@@ -69,6 +71,7 @@ impl Change {
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Expect(history) => history.bytes(),
+            Self::Transactions(transactions, _) => transactions.get().bytes(),
             Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),
             Self::RestartWith { past, transactions, .. } => past.bytes() + transactions.get().bytes(),
             _ => 0,

@@ -8,6 +8,7 @@ use shoal_storage::Lookup;
 
 use super::Leader;
 use super::deletion::would_miss_tombstones;
+use super::markers::tell_transactions;
 use super::progress::{Feed, LastTransfer, Progress};
 use crate::catch_up::pace::Hurry;
 use crate::catch_up::window::RANGE_BYTES;
@@ -87,11 +88,13 @@ impl Leader {
             }
         }
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+        let from = *sent;
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
-        if *sent >= epoch_start {
+        tell_transactions(cx, to, *session, from..*sent);
+        if let Some(peer) = cx.links.peer(to).filter(|_| *sent >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
@@ -128,6 +131,9 @@ impl Leader {
         if let Some((follower, peer)) = self.transferring_to(to, session).zip(cx.links.peer(to)) {
             follower.last_transfer = Some(Box::new(LastTransfer { session, ended_at: Some(cx.now.at) }));
             peer.fall_behind(session.partition);
+            if let Feed::Streaming { sent, .. } = follower.feed {
+                tell_transactions(cx, to, session, 0..sent);
+            }
         }
     }
 

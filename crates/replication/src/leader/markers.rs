@@ -1,12 +1,30 @@
-//! Appends the markers that end transactions.
+//! Appends the markers that end transactions, and makes up for those that were given up.
 
-use shoal_base::{Marker, NewBatch};
+use std::ops::Range;
+
+use shoal_base::{BrokerId, Marker, NewBatch, Offset};
 use shoal_records::marker_batch;
 use shoal_storage::SequenceCheck;
 
 use super::Leader;
 use crate::context::Context;
+use crate::message::{FromLeader, Session};
 use crate::notice::{Refusal, Waiter};
+
+/// The follower has got these offsets, and its log now ends with them. If any were given up it may have missed a marker, and
+/// would give that transaction another outcome. It must be told before it is asked to confirm them.
+pub(super) fn tell_transactions(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
+    let (log, skips) = (cx.log(session.partition), cx.image.skips(session.partition));
+    if skips.iter().any(|skip| skip.offsets.start < got.end && got.start < skip.offsets.end)
+        && let transactions = log.transactions_until(got.end)
+        && !transactions.is_none()
+    {
+        let message = FromLeader::Transactions { end: got.end, transactions, purged: log.purged() };
+        if let Some(peer) = cx.links.peer(to) {
+            peer.send_on_credit(cx.now.at, session, message);
+        }
+    }
+}
 
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {

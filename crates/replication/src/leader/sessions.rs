@@ -110,6 +110,7 @@ impl Leader {
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
+        super::markers::tell_transactions(cx, with, session, theirs.start..theirs.end);
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }

@@ -292,6 +292,7 @@ impl Log {
             | Change::Promise(_)
             | Change::Expect(_)
             | Change::Provenance(_)
+            | Change::Transactions(..)
             | Change::Uptime(_) => true,
         }
     }
@@ -355,6 +356,10 @@ impl Log {
             Change::AdoptWith(transferred, transactions) => {
                 self.add_segments(transferred);
                 self.set_transactions(transactions.clone());
+                Vec::new()
+            }
+            Change::Transactions(theirs, purged) => {
+                self.correct_transactions(theirs, *purged);
                 Vec::new()
             }
             Change::Adopt(transferred) => {

@@ -309,6 +309,22 @@ impl Log {
         ours.forget_aborted(*start);
     }
 
+    /// What a log knows that has our batches up to here, and has missed no marker.
+    pub fn transactions_until(&self, end: Offset) -> SharedTransactions {
+        let mut then = self.shared_transactions();
+        then.truncate(end);
+        then
+    }
+
+    /// Takes another log's word for all that it knows. That one has forgotten what was aborted before it was `purged`.
+    pub(super) fn correct_transactions(&mut self, theirs: &SharedTransactions, purged: Offset) {
+        let ours = self.transactions().aborted.iter().take_while(|it| it.marker < purged);
+        let ours = ours.map(|&it| Aborted { stable: 0, ..it });
+        let later = theirs.get().aborted.iter().copied().skip_while(|it| it.marker < purged);
+        let corrected = Transactions { aborted: ours.chain(later).collect(), ..theirs.get().clone() };
+        self.set_transactions(SharedTransactions(Some(Arc::new(corrected))));
+    }
+
     /// Every record before this is committed, and so is the marker of its transaction, if it is of one.
     pub fn last_stable(&self) -> Offset {
         let unstable = self.transactions().unstable.first();

@@ -54,7 +54,7 @@ use crate::change::{Change, Stored};
 use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::limits::Limits;
-use crate::log::{Expiry, History, Label, Log, PastProducers};
+use crate::log::{Expiry, History, Label, Log, PastProducers, SharedTransactions};
 use crate::memo::Memo;
 use crate::probe::Probe;
 use crate::reads::Reads;
@@ -203,6 +203,11 @@ impl Store {
             true => self.record(id, Change::Restart { start, epoch: None, past }),
             false => self.record(id, Change::RestartWith { start, past, transactions }),
         }
+    }
+
+    /// For a log that may have missed markers, since records were given up. See [`Log::transactions_until`].
+    pub fn correct_transactions(&mut self, id: PartitionId, theirs: SharedTransactions, purged: Offset) {
+        self.record(id, Change::Transactions(theirs, purged));
     }
 
     /// The log's next batches will be of this history. If it has none, it takes the earlier part too.
@@ -432,6 +437,7 @@ impl Store {
             | Change::Promise(_)
             | Change::Expect(_)
             | Change::Provenance(_)
+            | Change::Transactions(..)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

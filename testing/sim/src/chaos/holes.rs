@@ -144,15 +144,7 @@ impl Story<'_> {
         let ends =
             sim.batches_on_disk(self.replicas[0], partition).into_iter().map(|it| it.header().end_offset());
         let end = self.dice.pick(&Vec::from_iter(ends));
-        for &broker in &self.replicas {
-            let mut batches = sim.batches_on_disk(broker, partition);
-            batches.retain(|batch| batch.header().end_offset() == end);
-            for (batch, places) in batches.iter().zip(sim.places_of(broker, &batches)) {
-                for (name, at) in places.iter().filter(|(name, _)| name.ends_with(".log")) {
-                    sim.flip_bit(broker, Drive::Logs, name, 8 * (at + batch.len() as u64) - 1);
-                }
-            }
-        }
+        self.replicas.iter().for_each(|&broker| sim.damage_batch(broker, partition, end - 1));
         sim.heal();
         sim.settle().await;
         let leader = sim.leader_of(partition).expect("all is well");

@@ -39,6 +39,17 @@ impl Sim {
         self.world().batches_on_disk(broker, partition)
     }
 
+    /// Damages the batch at this offset in the broker's segments.
+    pub fn damage_batch(&self, broker: BrokerId, partition: &TopicPartition, offset: i64) {
+        let mut batches = self.batches_on_disk(broker, partition);
+        batches.retain(|batch| batch.header().end_offset() == offset + 1);
+        for (batch, places) in batches.iter().zip(self.places_of(broker, &batches)) {
+            for (name, at) in places.iter().filter(|(name, _)| name.ends_with(".log")) {
+                self.flip_bit(broker, Drive::Logs, name, 8 * (at + batch.len() as u64) - 1);
+            }
+        }
+    }
+
     pub fn records_on_disk(&self, broker: BrokerId, partition: &TopicPartition) -> i32 {
         self.batches_on_disk(broker, partition).iter().map(|batch| batch.header().record_count()).sum()
     }

@@ -119,3 +119,38 @@ fn retention_waits_for_an_open_transaction() {
         sim.expect(secs(10), "it expires", || start() == 2).await;
     });
 }
+
+#[test]
+fn a_replica_that_is_built_after_a_marker_was_given_up_gives_its_transaction_the_same_outcome() {
+    for (lost_marker, lowered) in [(1, vec![]), (3, vec![]), (1, vec![("replication: bytes of a range", 1)])]
+    {
+        apart_on(Setup { lowered: lowered.into_iter().collect(), ..Setup::of(8) }, async move |sim| {
+            let config = [("unclean.record.skip.enable", "true")];
+            let partitions = [sim.create_partition_with("t", &[A, B], &config).await];
+            let partition = &partitions[0];
+            sim.dedicate_to_transactions(partition, Cleanup::None);
+            let mut producer = producer(sim, Flow::Implicit, secs(60)).await;
+            for commits in [false, true].repeat(50) {
+                write(&mut producer, &partitions).await;
+                if commits { producer.commit().await } else { producer.abort().await }.unwrap();
+            }
+            sim.sleep(secs(5)).await;
+            sim.allow_alarms();
+            [A, B].into_iter().for_each(|broker| sim.damage_batch(broker, partition, lost_marker));
+            sim.within(4 * FAILOVER, "readers get past the damage", read_to(sim, partition, 200)).await;
+            assert_eq!(
+                sim.image()
+                    .skips(shoal_base::PartitionId {
+                        topic: sim.image().topic_named("t").unwrap().id,
+                        index: 0
+                    })
+                    .len(),
+                1
+            );
+
+            sim.reassign(partition, Some(&[C])).await.unwrap();
+            sim.expect(FAILOVER, "the new replica leads", || sim.leader_of(partition) == Some(C)).await;
+            read_to(sim, partition, 200).await;
+        });
+    }
+}
