@@ -12,7 +12,8 @@ use shoal_base::{
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Refusal, Replicas, Waiter, Written};
+use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
+use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -217,14 +218,14 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn expect(&self, replicas: &Replicas) {
+    fn expect<'a>(&self, replicas: &'a Replicas, producers: &mut Vec<(&'a Log, i64)>) {
         for entry in self.entries.iter().take(self.entries.inline_size()) {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
             if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence)
             {
-                log.expect_producer(sequence.producer);
+                producers.push((log, sequence.producer));
             }
         }
     }
@@ -397,6 +398,18 @@ fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
 }
 
 impl Api {
+    /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
+    pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
+        let waiting = notices.filter_map(|notice| match *notice {
+            Notice::Written(waiter, _) => self.produces.waiting.get(place_of(waiter).0),
+            _ => None,
+        });
+        for Waiting { to, request, .. } in waiting {
+            prefetch_value(&**request);
+            self.connections.prefetch(to.connection);
+        }
+    }
+
     pub(crate) fn handle_written(
         &mut self,
         now: Now,
