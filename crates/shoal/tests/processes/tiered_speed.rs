@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use shoal_bucket::Bucket;
 use shoal_local_cluster::Process;
 
-use crate::harness::{Cluster, Expect, PATIENCE, eventually};
+use crate::harness::{Cluster, Expect, PATIENCE, eventually, shoal};
 use crate::kcat::kcat;
 use crate::s3::{S3, Weather};
 use crate::tiered::cluster_with;
@@ -44,6 +44,16 @@ fn fill(cluster: &Cluster, topic: &str, partitions: i32, records: usize, local_m
     sleep(Duration::from_secs(5));
 }
 
+fn start_bench(cluster: &Cluster, words: &str) -> Process {
+    cluster.folder.start("bench", shoal(words).env("SHOAL_BOOTSTRAP", cluster.bootstrap()))
+}
+
+fn configure_bench(cluster: &Cluster, set: &str) {
+    cluster.shell(&format!(
+        "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
+    ));
+}
+
 fn total(cluster: &Cluster, name: &str) -> u64 {
     (0..cluster.layout().brokers).map(|broker| cluster.metric(broker, name)).sum()
 }
@@ -68,16 +78,14 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
     // The load writes 100,000 records of 240 bytes a second.
     cluster.shell("shoal quota set --for-client replay --consume 16000000");
     let words = "bench --rate 100000 --warm-up 5 --seconds 150 --during 0-15,20-40,40-100,100-120,125-150";
-    let mut bench = cluster
-        .folder
-        .start("bench", crate::harness::shoal(words).env("SHOAL_BOOTSTRAP", cluster.bootstrap()));
+    // Whatever else the machine does then shows in a cluster without a store too.
+    let control = Cluster::of(3);
+    let [mut bench, mut control_bench] = [&cluster, &control].map(|it| start_bench(it, words));
     let began = Instant::now() + Duration::from_secs(5);
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
     at(15);
     let set = "remote.storage.enable=true local.retention.ms=60000";
-    cluster.shell(&format!(
-        "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
-    ));
+    configure_bench(&cluster, set);
     at(40);
     s3.set_weather(Weather::Silent);
     at(100);
@@ -92,6 +100,7 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
         "not tiered; tiered; the store is away; it is back; a replay of {rate:.0} MB/s\n{}",
         bench.succeeds()
     );
+    println!("the same load on a cluster without a store\n{}", control_bench.succeeds());
 }
 
 #[test]
@@ -155,14 +164,10 @@ fn replays_with_30_ms_for_each_request() {
 fn uploads_at_the_briefs_load() {
     let (_s3, cluster) = start(3);
     let words = "bench --rate 15000 --topics 4 --partitions 100 --batch-bytes 1 --warm-up 5 --seconds 100";
-    let mut bench = cluster
-        .folder
-        .start("bench", crate::harness::shoal(words).env("SHOAL_BOOTSTRAP", cluster.bootstrap()));
+    let mut bench = start_bench(&cluster, words);
     sleep(Duration::from_secs(3));
     let set = "remote.storage.enable=true segment.ms=36000 segment.bytes=335544";
-    cluster.shell(&format!(
-        "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
-    ));
+    configure_bench(&cluster, set);
     sleep(Duration::from_secs(36));
     let before = total(&cluster, "shoal_uploads_total");
     sleep(Duration::from_secs(63));
@@ -204,9 +209,7 @@ fn starting_and_failing_over_with_120_000_tiered_partitions() {
             "--partitions 30000 --producers 4 --keys 4000000 --zipf 0 --rate 50000 --warm-up 0 --seconds 20";
         cluster.shell(&format!("shoal bench {load} --request-timeout-ms 30000 --keep-topics"));
         if !set.is_empty() {
-            cluster.shell(&format!(
-                "for t in $(shoal topic list | grep -o '^bench[^ ]*'); do shoal topic set $t {set}; done"
-            ));
+            configure_bench(&cluster, set);
             eventually("the uploads", || total(&cluster, "shoal_uploads_total") > 119_000);
         }
         sleep(Duration::from_secs(15));
