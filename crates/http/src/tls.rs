@@ -17,7 +17,7 @@ pub struct Tls {
     certificate: PathBuf,
     key: PathBuf,
     current: RefCell<(Served, Instant)>,
-    /// The file of those whom we believe, unless they are the system's.
+    /// The file of those whom we believe, unless they are the system's and our own chain.
     authorities: Option<PathBuf>,
     trust: RefCell<Trust>,
 }
@@ -38,14 +38,12 @@ struct Trust {
 }
 
 impl Tls {
-    /// `authorities` signed the other brokers' certificates. Without them the system's are trusted, or
-    /// where it has none, those in our own chain.
+    /// `authorities` signed the other brokers' certificates. Without them the system's are trusted, and
+    /// those in our own chain.
     pub fn read(certificate: PathBuf, key: PathBuf, authorities: Option<PathBuf>) -> Result<Self, Error> {
         let current = RefCell::new((Served::read(&certificate, &key)?, Instant::now()));
-        let authorities =
-            authorities.or_else(|| shoal_tls::for_client(None, None).is_err().then(|| certificate.clone()));
-        let text = authorities.as_ref().and_then(|file| fs::read(file).ok());
-        let client = Arc::new(shoal_tls::for_client(authorities.as_deref(), None)?);
+        let text = fs::read(authorities.as_ref().unwrap_or(&certificate)).ok();
+        let client = Arc::new(client_settings(authorities.as_deref(), &certificate)?);
         let trust = RefCell::new(Trust { edition: 0, client, text, looked_at: Instant::now() });
         Ok(Self { certificate, key, current, authorities, trust })
     }
@@ -62,16 +60,23 @@ impl Tls {
     /// The settings, and a number that changes whenever they do.
     pub(crate) fn for_client(&self) -> (u64, Arc<ClientConfig>) {
         let mut trust = self.trust.borrow_mut();
-        if let Some(file) = self.authorities.as_ref().filter(|_| trust.looked_at.elapsed() >= READ_AGAIN) {
+        if trust.looked_at.elapsed() >= READ_AGAIN {
             trust.looked_at = Instant::now();
-            let text = fs::read(file).ok();
+            let text = fs::read(self.authorities.as_ref().unwrap_or(&self.certificate)).ok();
             if text != trust.text
-                && let Ok(client) = shoal_tls::for_client(Some(file), None)
+                && let Ok(client) = client_settings(self.authorities.as_deref(), &self.certificate)
             {
                 (trust.edition, trust.client, trust.text) = (trust.edition + 1, Arc::new(client), text);
             }
         }
         (trust.edition, trust.client.clone())
+    }
+}
+
+fn client_settings(authorities: Option<&Path>, chain: &Path) -> Result<ClientConfig, Error> {
+    match authorities {
+        Some(_) => shoal_tls::for_client(authorities, None),
+        None => shoal_tls::for_own_cluster(chain),
     }
 }
 

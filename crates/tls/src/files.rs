@@ -67,6 +67,11 @@ impl Authorities {
         Self::among(rustls_native_certs::load_native_certs().certs).ok_or(Error::NoSystemAuthorities)
     }
 
+    pub(crate) fn of_system_and(path: &Path) -> Result<Self, Error> {
+        let all = [rustls_native_certs::load_native_certs().certs, certificates(path)?].concat();
+        Self::among(all).ok_or_else(|| Error::NoCertificate(path.into()))
+    }
+
     fn among(certificates: Vec<CertificateDer>) -> Option<Self> {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(certificates);

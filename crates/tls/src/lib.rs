@@ -25,13 +25,21 @@ use crate::short_chains::ShortChains;
 
 /// For a client. Without a file of authorities it trusts the system's.
 pub fn for_client(authorities: Option<&Path>, identity: Option<Identity>) -> Result<ClientConfig, Error> {
-    let Authorities(roots) = authorities.map_or_else(Authorities::of_system, Authorities::read)?;
+    Ok(trusting(authorities.map_or_else(Authorities::of_system, Authorities::read)?, identity))
+}
+
+/// For a broker as a client of its own cluster. It trusts the system's authorities, and every certificate of its own chain.
+pub fn for_own_cluster(chain: &Path) -> Result<ClientConfig, Error> {
+    Ok(trusting(Authorities::of_system_and(chain)?, None))
+}
+
+fn trusting(Authorities(roots): Authorities, identity: Option<Identity>) -> ClientConfig {
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     let builder = builder.expect("ring speaks both versions").with_root_certificates(roots);
-    Ok(match identity {
+    match identity {
         Some(identity) => builder.with_client_cert_resolver(identity.presenter()),
         None => builder.with_no_client_auth(),
-    })
+    }
 }
 
 /// Whether a caller must show a certificate, and whose signature counts.
