@@ -7,6 +7,7 @@ use shoal_base::prefetch_value;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
 use shoal_replication::Replicas;
+use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use crate::admin::ReadIndexNeed;
@@ -17,6 +18,8 @@ use crate::table;
 
 /// What any request takes in memory, however short it is. With this, limits on bytes bound numbers too.
 const OVERHEAD_BYTES: usize = 1024;
+
+const ABOUT_RECORDS: [ApiKey; 2] = [ApiKey::Produce, ApiKey::Fetch];
 
 pub struct Request {
     pub(crate) header: Header,
@@ -46,6 +49,9 @@ pub(crate) struct Unparsed<'a> {
 }
 
 impl Request {
+    /// See [`Self::is_quick_to_parse`].
+    pub const LARGEST_QUICK_FRAME: usize = 2 << 20;
+
     /// Decodes a frame, given without its length, and checks any records in it.
     pub fn parse(frame: Bytes) -> Result<Self, Malformed> {
         Self::parse_with(&frame, &|part| frame.slice_ref(part), &|| false)
@@ -103,9 +109,11 @@ impl Request {
     }
 
     /// A hint that these, which another core has parsed, will soon be handled. In one pass their cache misses overlap.
-    pub fn expect<'a>(requests: impl Iterator<Item = &'a Self> + Clone, replicas: &Replicas) {
-        requests.clone().for_each(|request| prefetch_value(&*request.handler));
-        requests.for_each(|request| request.handler.expect(replicas));
+    pub fn expect(requests: &[Self], replicas: &Replicas) {
+        requests.iter().for_each(|request| prefetch_value(&*request.handler));
+        let mut producers = Vec::with_capacity(requests.len());
+        requests.iter().for_each(|request| request.handler.expect(replicas, &mut producers));
+        Log::expect_producers(&producers);
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.
@@ -131,7 +139,17 @@ impl Request {
     /// Records are only checked and copied, while every few bytes of another request become a field.
     pub fn is_quick_to_parse(frame: &[u8]) -> bool {
         let is_produce = frame.starts_with(&(ApiKey::Produce as i16).to_be_bytes());
-        frame.len() <= if is_produce { 2 << 20 } else { 256 << 10 }
+        frame.len() <= if is_produce { Self::LARGEST_QUICK_FRAME } else { 256 << 10 }
+    }
+
+    /// Whether it is a write or a fetch. No rule for those needs to know the state of their socket exactly.
+    pub fn is_about_records(&self) -> bool {
+        ABOUT_RECORDS.contains(&self.header.key)
+    }
+
+    /// The same, of a frame.
+    pub fn is_frame_about_records(frame: &[u8]) -> bool {
+        ABOUT_RECORDS.iter().any(|&key| frame.starts_with(&(key as i16).to_be_bytes()))
     }
 
     /// Whether a frame is a write that wants no answer, without a look at its records.
