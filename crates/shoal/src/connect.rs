@@ -18,11 +18,16 @@ const PASSWORD: &str = "SHOAL_PASSWORD";
 /// Long enough to ride out a failover, and short enough for a person.
 const PATIENCE: Duration = Duration::from_secs(15);
 
+/// For the items of a list that was typed with spaces after its commas.
+pub fn trimmed(text: &str) -> Result<String, std::convert::Infallible> {
+    Ok(text.trim().to_owned())
+}
+
 #[derive(clap::Args)]
 pub struct Connect {
     /// Any brokers of the cluster
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_BOOTSTRAP")]
-    #[arg(alias = "bootstrap-server")]
+    #[arg(alias = "bootstrap-server", value_parser = trimmed)]
     #[arg(value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
     bootstrap: Vec<String>,
     // Gains an encrypted connection to a broker that has proved its name; no gain was measured. It is off

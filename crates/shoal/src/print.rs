@@ -95,6 +95,12 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     if items.is_empty() { "-".to_owned() } else { items.join(", ") }
 }
 
+/// Spells out control characters, by which a name that a client chose could steer the terminal.
+pub fn visible(text: impl Display) -> String {
+    let spell = |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.to_string() };
+    text.to_string().chars().map(spell).collect()
+}
+
 pub struct Table {
     rows: Vec<Vec<String>>,
     alignments: Vec<Alignment>,
@@ -112,8 +118,17 @@ impl Table {
     }
 
     pub fn row(&mut self, cells: &[&dyn Display]) {
-        assert_eq!(cells.len(), self.alignments.len());
-        self.rows.push(cells.iter().map(ToString::to_string).collect());
+        self.push(cells.iter().map(visible).collect());
+    }
+
+    /// For cells in colour, of which no client has chosen any.
+    pub fn styled_row(&mut self, cells: &[&dyn Display]) {
+        self.push(cells.iter().map(ToString::to_string).collect());
+    }
+
+    fn push(&mut self, row: Vec<String>) {
+        assert_eq!(row.len(), self.alignments.len());
+        self.rows.push(row);
     }
 
     /// `instead`, if it has no rows.

@@ -71,6 +71,7 @@ enum Action {
 struct Source {
     /// Any brokers of the cluster to copy, which is Kafka 3.0 or later, or Shoal
     #[arg(long, global = true, env = "SHOAL_FROM", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = crate::connect::trimmed)]
     from: Vec<String>,
     // These gain what --tls and the flags after it do, and are off for the same reasons. Give those that the source needs.
     /// Use TLS, trusting the system's authorities

@@ -80,7 +80,7 @@ pub fn table(settings: &[Setting]) -> Table {
     let mut table = Table::new(&["setting", "value", "meaning"]);
     for Setting { name, value, is_default, meaning } in settings {
         let value = if *is_default { style(value.clone()) } else { style(format!("{value} (set)")).bold() };
-        table.row(&[name, &value, &style(meaning).dim()]);
+        table.styled_row(&[name, &value, &style(meaning).dim()]);
     }
     table
 }

@@ -191,3 +191,24 @@ fn a_visitor_sees_only_what_its_user_may() {
     eventually("the visitor's address to count", || from_there() == 403);
     assert_eq!(ask(paths[2]).0, 200);
 }
+
+#[test]
+fn a_name_that_a_client_chose_cannot_steer_the_operators_terminal() {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic("trips", 1);
+    cluster.shell(r#"shoal group seek "$(printf 'a\033[2J\nb')" trips start"#);
+    let listed = cluster.shell("shoal group list");
+    assert!(listed.contains(r"a\u{1b}[2J\nb") && !listed.contains('\u{1b}'), "{listed:?}");
+}
+
+#[test]
+fn a_file_of_settings_may_have_spaces_in_its_lists_and_keys_for_others() {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic("trips", 1);
+    let bootstrap = format!("SHOAL_BOOTSTRAP=127.0.0.1:1, {}\n", cluster.layout().address(0));
+    for more in ["", "AWS_REGION=eu-west-1\nSSL_CERT_FILE=ca.crt\nSHOAL_FROM_PASSWORD=pencil\n"] {
+        fs::write(cluster.folder.join("shoal.env"), bootstrap.clone() + more).unwrap();
+        let listed = cluster.shell("env -u SHOAL_BOOTSTRAP shoal topic list --config shoal.env");
+        assert!(listed.contains("trips"), "{listed}");
+    }
+}

@@ -68,7 +68,7 @@ fn complete(Groups { unanswered, lacks_coordinator, forbidden, .. }: &Groups) ->
     ensure!(
         forbidden.is_empty(),
         "this user may not describe group {}, or its topics; an admin can allow it with `shoal acl`",
-        print::list(forbidden)
+        print::visible(print::list(forbidden))
     );
     ensure!(
         !lacks_coordinator,

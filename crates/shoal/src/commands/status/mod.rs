@@ -198,7 +198,7 @@ fn brokers(status: &Status) -> Table {
             broker.cause.as_deref(),
         ];
         let notes = Vec::from_iter(notes.into_iter().flatten()).join(", ");
-        table.row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
+        table.styled_row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
     }
     table
 }
@@ -213,7 +213,7 @@ fn racks(status: &Status) -> Table {
             let n = members.iter().filter(|broker| broker.state == state).count();
             (n > 0).then(|| format!("{n} {}", coloured(state)))
         });
-        table.row(&[
+        table.styled_row(&[
             rack,
             &members.len(),
             &total(|it| it.leaders),

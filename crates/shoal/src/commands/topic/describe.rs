@@ -41,7 +41,7 @@ pub async fn all(client: &Client, format: Format) -> Result<()> {
                 (0, n) => style(format!("{} short of a copy", number(n))).yellow(),
                 (n, _) => style(format!("{} offline", number(n))).red(),
             };
-            table.row(&[&topic.name, &number(topic.partitions), &topic.copies, &state]);
+            table.styled_row(&[&topic.name, &number(topic.partitions), &topic.copies, &state]);
         }
         table.or("There are no topics. Make one with `shoal topic create NAME`.")
     })
