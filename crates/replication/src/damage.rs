@@ -29,7 +29,8 @@ const LOST_AFTER: Duration = Duration::from_secs(10);
 const CONFIRMED_AFTER: Duration = Duration::from_secs(5);
 /// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
 const YIELDS_AFTER: Duration = Duration::from_secs(5);
-const YIELDS_FOR: Duration = Duration::from_secs(5);
+/// All the elections that we may yield in vain must together leave a leader within 15 s.
+const YIELDS_FOR: Duration = Duration::from_secs(4);
 /// If we are elected again so often, no other copy can take over, and what we cannot pass on may have been acknowledged.
 const MOST_VAIN_YIELDS: u32 = 3;
 

@@ -20,7 +20,7 @@ use crate::link::{AnswerTimes, Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
 use crate::role::{Role, Roles};
-use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
+use crate::timeouts::{REVIEW, Stopwatch, UNREACHABLE};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
 /// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.
@@ -92,7 +92,8 @@ impl Comparison {
             probe(now, std::mem::replace(&mut self.probed_at, now), links);
             // A link that was cut gave its last answer promptly, and owes none once it works again.
             let is_queued = |times: &&mut AnswerTimes| {
-                times.last_took > tolerated && times.oldest().is_some_and(|since| clock.since(since) >= SLOW)
+                times.last_took > tolerated
+                    && times.oldest().is_some_and(|since| clock.since(since) > tolerated)
             };
             are_most_queued =
                 2 * links.peers().filter_map(Peer::answer_times).filter(is_queued).count() > waits.len();

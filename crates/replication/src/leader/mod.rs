@@ -227,6 +227,8 @@ impl Leader {
         records.reach(point.end, log.end(), cx.now.at);
         high_watermark.reach(saved, if counts { log.committed() } else { 0 }, cx.now.at);
         self.advance(cx);
+        // A dead member is dropped only once another has been heard.
+        self.watch(cx);
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {

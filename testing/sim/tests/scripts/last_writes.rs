@@ -228,3 +228,21 @@ fn a_leader_that_returns_with_one_more_record_raises_an_alarm_only_if_it_was_ack
         });
     }
 }
+
+/// Just after a blackout the controller drops nobody, and the new leader must. C's confirmation is all that happens to it.
+#[test]
+fn an_idle_leader_drops_a_dead_member_once_its_other_follower_has_confirmed() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        blackout(sim);
+        sim.heal();
+        sim.settle().await;
+        let leader = sim.leader_of(&partition).unwrap();
+        [A, B, C].into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Wal, ms(100)));
+        sim.crash(leader);
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(leader)).await;
+        let is_in_sync = || sim.state_of(&partition).unwrap().in_sync().any(|it| it == leader);
+        assert!(is_in_sync());
+        sim.expect(secs(1), "it is dropped", || !is_in_sync()).await;
+    });
+}
