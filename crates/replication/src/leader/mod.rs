@@ -223,12 +223,14 @@ impl Leader {
         if records.synced >= Some(point.end) && high_watermark.synced >= Some(saved) {
             return;
         }
-        let log = cx.log(self.id);
+        let (log, is_first) = (cx.log(self.id), records.synced.is_none());
         records.reach(point.end, log.end(), cx.now.at);
         high_watermark.reach(saved, if counts { log.committed() } else { 0 }, cx.now.at);
         self.advance(cx);
-        // A dead member is dropped only once another has been heard.
-        self.watch(cx);
+        // Another follower may have been kept only until this one had answered.
+        if is_first {
+            self.watch(cx);
+        }
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
