@@ -71,6 +71,7 @@ pub enum AfterSync {
     LeaderPromised(PartitionId, LeaderEpoch, Offset),
     FollowerPromised(BrokerId, Session, Offset),
     LeaderSaved(PartitionId, LeaderEpoch, Offset),
+    FollowerSaved(BrokerId, Session, Offset),
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
     Probed(LinkId),

@@ -7,7 +7,6 @@ use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers, Provenance};
 use crate::context::{AfterSync, Context, Copying};
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
-use crate::link::confirmations::Point;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
 use crate::safekeeping::{delete_before, may_cut, note_match};
 
@@ -18,6 +17,8 @@ pub struct Follower {
     epoch_start: Option<Offset>,
     /// The leader has asked to be shown our batches from here on, and they are being loaded.
     showing_from: Option<Offset>,
+    /// The last high watermark that we have saved in this session. The leader is told once it is synced.
+    saved: Option<Offset>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -44,6 +45,7 @@ impl Follower {
             session,
             epoch_start: None,
             showing_from: None,
+            saved: None,
             is_setting_aside: false,
             unfit_bytes: None,
             had_unstored: false,
@@ -99,7 +101,7 @@ impl Follower {
 
     fn end_session(&mut self, cx: &mut Context) {
         cx.attempts = cx.attempts.wrapping_add(1);
-        (self.session.attempt, self.asked_clean) = (cx.attempts, 0);
+        (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
         self.wake_readers(cx);
         (self.showing_from, self.readers_know) = (None, None);
@@ -164,8 +166,13 @@ impl Follower {
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
-                return;
+                return self.save_commit(cx);
             }
+            FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
+            FromLeader::Readable(high_watermark) if self.has_begun() => {
+                return cx.store.commit(id, high_watermark);
+            }
+            FromLeader::Readable(_) => return,
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),
@@ -212,12 +219,9 @@ impl Follower {
             return Ok(());
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
-        let is_saved = high_watermark <= log.end();
         cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
-        if !is_saved {
-            self.commit(cx, high_watermark);
-        }
+        self.commit(cx, high_watermark);
         Ok(())
     }
 
@@ -285,20 +289,16 @@ impl Follower {
         if self.epoch_start.is_some() {
             cx.store.commit(id, high_watermark);
             if high_watermark <= cx.log(id).end() {
-                cx.store.save_commit(id);
+                self.save_commit(cx);
             }
         }
     }
 
-    /// Returns whether it is to be confirmed.
-    pub fn handle_point(&mut self, cx: &mut Context, point: Point) -> bool {
-        if !self.has_begun() {
-            return false;
+    fn save_commit(&mut self, cx: &mut Context) {
+        let saved = cx.store.save_commit(self.session.partition);
+        if self.saved.replace(saved) != Some(saved) {
+            cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
-        cx.store.commit(point.session.partition, point.high_watermark);
-        cx.store.save_commit(point.session.partition);
-        self.tell_readers_of_commit(cx);
-        self.stamp_if_level(cx, point.end)
     }
 
     /// A log counts in an epoch only from that epoch's start, and with a stamp that says so. The stamp is

@@ -1,7 +1,8 @@
 //! Which followers may serve consumers (KIP-392).
 //!
-//! A follower serves only what it has been told is committed, and only past the [barrier](crate::barrier). Whatever it is unsure of,
-//! it leaves to the leader.
+//! A follower serves only what it has been told is committed, and only past the [barrier](crate::barrier). It tells its leader
+//! that it has readers, and for the rest of that session hears of each commit at once. Whatever it is unsure of, it leaves
+//! to the leader.
 
 use shoal_base::Offset;
 use shoal_metadata::{ReplicaState, Task};

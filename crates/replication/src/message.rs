@@ -8,7 +8,6 @@ use shoal_storage::{Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Pr
 
 use crate::barrier::changes::Change;
 use crate::fingerprints::Fingerprints;
-use crate::link::confirmations::Point;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -22,11 +21,11 @@ pub enum Message {
     Append {
         session: Session,
         high_watermark: Offset,
-        /// Whether it counts as a `Point`, with its end.
+        /// Whether its end counts as a `Point`.
         is_point: bool,
     },
-    /// Sync this, and [confirm](crate::link::confirmations) it.
-    Point(Point),
+    /// [Confirm](crate::link::confirmations) your log this far.
+    Point(Session, Offset),
     /// My disk has so many of the points that you have sent.
     Confirmed(u64),
     /// But not the one of this number.
@@ -138,10 +137,14 @@ pub enum FromFollower {
     Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
     Deleted(Offset),
+    /// This high watermark is synced.
+    Saved(Offset),
     /// Answers `Compact`: the log has [promised](shoal_storage::Log::promised) this much, and that is synced.
     Promised(Offset),
     /// Answers `Show`.
     Shown(Fingerprints),
+    /// Consumers read here, so tell me of each commit at once.
+    HasReaders,
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -188,6 +191,10 @@ pub enum FromLeader {
     },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
+    /// The high watermark has risen. Acknowledgements wait until you have synced it.
+    Committed(Offset),
+    /// The same, for your readers alone. Nothing waits for it.
+    Readable(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
     /// This much of the log is to go. It is also said in a session that carries no batches.
@@ -222,6 +229,7 @@ impl FromLeader {
     pub fn credited_bytes(&self) -> usize {
         match self {
             Self::Restart { past, history, .. } => (past.bytes() + history.bytes()) as usize,
+            Self::Committed(offset) => size_of_val(offset),
             _ => 0,
         }
     }

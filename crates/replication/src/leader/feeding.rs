@@ -12,7 +12,6 @@ use super::progress::{Feed, LastTransfer, Progress};
 use crate::catch_up::pace::Hurry;
 use crate::catch_up::window::RANGE_BYTES;
 use crate::context::Context;
-use crate::link::confirmations::Point;
 use crate::message::{FromLeader, Message, Session};
 
 /// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
@@ -93,7 +92,7 @@ impl Leader {
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
         if *sent >= epoch_start {
-            peer.ask_to_confirm(cx.now.at, Point { session: *session, end: *sent, high_watermark });
+            peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
         let more = *sent < end && !batches.is_empty();

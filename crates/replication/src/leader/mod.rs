@@ -213,23 +213,18 @@ impl Leader {
         self.writes.add(cx, end, waiter, written);
     }
 
-    pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, point: Point) {
-        let Some(follower) = self.followers.get_mut(from).filter(|it| it.was_sent(point.session, point.end))
-        else {
-            return;
-        };
-        let (counts, saved) = (follower.counts(), point.high_watermark.min(point.end));
-        let Durability { records, high_watermark } = &mut follower.durability;
-        if records.synced >= Some(point.end) && high_watermark.synced >= Some(saved) {
-            return;
-        }
-        let (log, is_first) = (cx.log(self.id), records.synced.is_none());
-        records.reach(point.end, log.end(), cx.now.at);
-        high_watermark.reach(saved, if counts { log.committed() } else { 0 }, cx.now.at);
-        self.advance(cx);
-        // Another follower may have been kept only until this one had answered.
-        if is_first {
-            self.watch(cx);
+    pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
+        let log_end = cx.log(self.id).end();
+        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
+            && follower.durability.records.synced <= Some(end)
+        {
+            let is_first = follower.durability.records.synced.is_none();
+            follower.durability.records.reach(end, log_end, cx.now.at);
+            // Another follower may have been kept only until this one had answered.
+            if is_first {
+                self.watch(cx);
+            }
+            self.advance(cx);
         }
     }
 
@@ -262,6 +257,7 @@ impl Leader {
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
+        self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
         let saved = cx.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
@@ -327,7 +323,7 @@ impl Leader {
         self.settled_start.is_settled(cx, self.id, &self.followers)
     }
 
-    /// Every copy that counts has synced a high watermark of at least this.
+    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
     pub fn acknowledged(&self) -> Offset {
         self.writes.acknowledged
     }

@@ -112,6 +112,8 @@ pub struct Progress {
     /// `None` while it has no session.
     pub deletions: Option<Deletions>,
     pub durability: Durability,
+    /// The last session in which consumers have read there.
+    pub readers_in: Option<Session>,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
     pub last_transfer: Option<Box<LastTransfer>>,
@@ -136,6 +138,7 @@ impl Progress {
             would_cut: None,
             deletions: None,
             durability: Durability::default(),
+            readers_in: None,
             stranded_at: None,
             last_transfer: None,
         }

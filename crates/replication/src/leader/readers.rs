@@ -1,11 +1,12 @@
 //! The leader's part in [reads at followers](crate::follower_reads).
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Offset};
 use shoal_metadata::{ReplicaState, Task};
 
 use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::context::Context;
+use crate::message::{FromLeader, Message};
 use crate::timeouts::SLOW;
 
 impl Leader {
@@ -19,5 +20,16 @@ impl Leader {
                 && cx.links.peer(it.broker).is_some_and(|peer| peer.link.is_some())
         };
         self.followers.iter().filter(is_fit).map(|it| it.broker).collect()
+    }
+
+    pub(super) fn tell_followers_with_readers(&self, cx: &mut Context, high_watermark: Offset) {
+        for follower in self.followers.iter() {
+            if let Some(session) = follower.readers_in.filter(|&it| follower.was_sent(it, high_watermark)) {
+                cx.links.send(
+                    follower.broker,
+                    &Message::ToFollower(session, FromLeader::Readable(high_watermark)),
+                );
+            }
+        }
     }
 }

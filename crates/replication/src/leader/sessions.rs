@@ -8,7 +8,6 @@ use super::Leader;
 use super::deletion::would_miss_tombstones;
 use super::progress::{Deletions, Feed, Progress};
 use crate::context::Context;
-use crate::link::confirmations::Point;
 use crate::message::{FromFollower, FromLeader, Message, Position, Session};
 
 impl Leader {
@@ -39,11 +38,21 @@ impl Leader {
         let log = cx.log(self.id);
         let Some(follower) = self.follower(from) else { return };
         match said {
+            FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
+                let awaited = if follower.counts() { log.committed() } else { 0 };
+                follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
+                self.advance(cx);
+            }
+            FromFollower::Saved(_) => {}
             FromFollower::Deleted(start) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start))
             }
             FromFollower::Promised(before) => {
                 follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before))
+            }
+            FromFollower::HasReaders => {
+                follower.readers_in = Some(session);
+                self.tell_followers_with_readers(cx, log.committed());
             }
             FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
             FromFollower::Follow(position, shown) => {
@@ -101,9 +110,8 @@ impl Leader {
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
-        if theirs.end >= epoch_start {
-            let high_watermark = cx.log(id).committed();
-            self.follower(with).into_iter().for_each(|it| it.tell(cx, high_watermark));
+        if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
+            peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }
         self.tell_high_watermark(cx);
     }
@@ -185,27 +193,19 @@ impl Leader {
             if self.writes.are_waiting() && follower.durability.high_watermark.synced < Some(high_watermark) {
                 follower.durability.high_watermark.owe(high_watermark, cx.now.at);
             }
-            if let Feed::Streaming { sent, told, .. } | Feed::Ended { sent, told, .. } = follower.feed
-                && told < high_watermark
-                && high_watermark <= sent
+            if let Feed::Streaming { session, sent, told } | Feed::Ended { session, sent, told } =
+                &mut follower.feed
+                && *sent >= high_watermark
+                && std::mem::replace(told, high_watermark) < high_watermark
+                && let Some(peer) = cx.links.peer(follower.broker)
             {
-                follower.tell(cx, high_watermark);
+                peer.send_high_watermark(cx.now.at, *session, high_watermark);
             }
         }
     }
 }
 
 impl Progress {
-    /// Has it confirm all that it has been sent, with this high watermark.
-    fn tell(&mut self, cx: &mut Context, high_watermark: Offset) {
-        if let Feed::Streaming { session, sent, told } | Feed::Ended { session, sent, told } = &mut self.feed
-            && let Some(peer) = cx.links.peer(self.broker)
-        {
-            *told = high_watermark;
-            peer.ask_to_confirm(cx.now.at, Point { session: *session, end: *sent, high_watermark });
-        }
-    }
-
     fn open(&mut self, session: Session) {
         (self.matching, self.feed, self.deletions) = (None, Feed::None, Some(Deletions::new(session)));
         self.durability.forget();

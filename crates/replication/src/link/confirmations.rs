@@ -1,24 +1,21 @@
 //! Progress is counted by link, so that a batch costs no message but its own.
 //!
-//! Both ends number the points that a leader wants confirmed: each new batch, each rise of a high watermark, and a few more.
-//! The follower answers
+//! Both ends number the points that a leader wants confirmed: the end of each new batch, and a few more. The follower answers
 //! with how many it has synced. Before that it names any point that it does not confirm.
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use shoal_base::Offset;
 use shoal_storage::Lsn;
 
 use super::frames::BadFrame;
 use crate::message::Session;
 
-/// A log up to this end, with the stamp of the session's epoch, and with this high watermark as far as it reaches.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A log up to this end, with the stamp of the session's epoch.
+#[derive(Clone, Copy)]
 pub struct Point {
     pub session: Session,
     pub end: Offset,
-    pub high_watermark: Offset,
 }
 
 /// The end at which we lead.

@@ -137,14 +137,14 @@ impl Peer {
     /// For a new batch, whose end is to be confirmed.
     pub fn push_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {
         self.send_timed(now, &Message::Append { session, high_watermark, is_point: true }, Some(batch));
-        let point = Point { session, end: batch.header().end_offset(), high_watermark };
+        let point = Point { session, end: batch.header().end_offset() };
         self.link.iter_mut().for_each(|link| link.awaited.add(point));
     }
 
     /// The follower has been sent the log this far.
-    pub fn ask_to_confirm(&mut self, now: Moment, point: Point) {
-        self.send_timed(now, &Message::Point(point), None);
-        self.link.iter_mut().for_each(|link| link.awaited.add(point));
+    pub fn ask_to_confirm(&mut self, now: Moment, session: Session, end: Offset) {
+        self.send_timed(now, &Message::Point(session, end), None);
+        self.link.iter_mut().for_each(|link| link.awaited.add(Point { session, end }));
     }
 
     /// A message without a batch counts as one byte.
@@ -184,6 +184,12 @@ impl Peer {
         if link.credited < link.sent {
             self.silent_since.get_or_insert(now);
         }
+    }
+
+    /// Writes may wait for the answer as they do for that to a batch, so it is timed in the same way.
+    pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
+        self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
+        self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
     }
 
     pub fn credit(&mut self, now: Moment, bytes: usize) {

@@ -21,6 +21,9 @@ impl Replicas {
                 AfterSync::LeaderSaved(id, epoch, saved) => {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_save(cx, saved))
                 }
+                AfterSync::FollowerSaved(leader, session, saved) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
+                }
                 AfterSync::LeaderDeleted(id, epoch, start) => {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_start(cx, start))
                 }

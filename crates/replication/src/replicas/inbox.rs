@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 
 use super::Replicas;
 use crate::context::AfterSync;
-use crate::link::confirmations::Point;
 use crate::link::{Append, BadFrame, FrameReader};
 use crate::message::{FromFollower, Inquiry, Message, Session};
 use crate::notice::LinkId;
@@ -140,12 +139,10 @@ impl Replicas {
                     batch_bytes += batch.len();
                     self.appends.push(Append { session, high_watermark, is_point, batch });
                 }
-                Message::Point(point @ Point { session, .. }) => {
+                Message::Point(session, end) => {
                     batch_bytes += 1;
-                    let is_level = match self.roles.get_mut(&session.partition) {
-                        Some(Role::Follower(it)) if it.is_in(from, session) => it.handle_point(cx, point),
-                        _ => false,
-                    };
+                    let is_level = matches!(self.roles.get(&session.partition),
+                        Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
                     cx.links.peer(from).into_iter().for_each(|it| it.owe(is_level.then_some(session)));
                 }
                 Message::Confirmed(count) => self.handle_confirmed(from, count)?,

@@ -9,6 +9,7 @@ use shoal_base::{Batches, BrokerId, Now, Offset, PartitionId};
 use shoal_storage::{Log, Lookup, Pick, Query, Reader, Span};
 
 use super::Replicas;
+use crate::message::{FromFollower, Message};
 #[cfg(doc)]
 use crate::notice::Notice;
 use crate::notice::Refusal;
@@ -121,6 +122,7 @@ impl Replicas {
             return None;
         }
         if follower.readers_know.replace(cx.log(id).committed()).is_none() {
+            cx.links.send(follower.leader, &Message::ToLeader(follower.session, FromFollower::HasReaders));
             cx.links.peer(follower.leader)?.link.as_mut()?.has_readers = true;
         }
         Some(cx.log(id))
