@@ -110,6 +110,25 @@ tests:
             exp_annotations: { summary: "Acknowledged records are gone or may be. `shoal losses` lists the 2 open alarms." }
       - { eval_time: 8m, alertname: ShoalRecordsLost }
 
+  - name: a bad object is told at once, and a store that fails only if that lasts
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_cluster_bad_objects{job="shoal",instance="a"}', values: 0 2x9 }
+      - { series: 'shoal_cluster_object_store_failing{job="shoal",instance="a"}', values: 0 3x9 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: ShoalBadObject
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "Old records cannot be read: `shoal status` names 2 missing or corrupt objects." }
+      - { eval_time: 4m, alertname: ShoalObjectStoreFailing }
+      - eval_time: 8m
+        alertname: ShoalObjectStoreFailing
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "3 brokers cannot use the object store. Writes go on until their disks are full." }
+
   - name: a lasting lack of room to lose a broker is told
     interval: 1m
     input_series:
@@ -212,3 +231,29 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a expires in 1d 0h 0m 0s." }
+
+  - name: only groups that are stuck or falling behind are named, also if their coordinator moves
+    interval: 1m
+    input_series:
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="stuck",topic="t"}', values: 0+10x20 stale }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="b",group="stuck",topic="t"}', values: _x21 210+10x40 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="stuck",topic="t"}', values: 7x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="stuck",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="idle",topic="t"}', values: 3x60 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="idle",topic="t"}', values: 7x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="idle",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="slow",topic="t"}', values: 20000+100x60 }
+      - { series: 'shoal_group_committed_offsets{job="shoal",instance="a",group="slow",topic="t"}', values: 0+50x60 }
+      - { series: 'shoal_group_members{job="shoal",instance="a",group="slow",topic="t"}', values: 2x60 }
+      - { series: 'shoal_group_lag_records{job="shoal",instance="a",group="recovering",topic="t"}', values: 90000-100x60 }
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ShoalGroupStuck
+        exp_alerts:
+          - exp_labels: { job: shoal, group: stuck, topic: t, severity: warning }
+            exp_annotations: { summary: "Group stuck has members, but commits nothing in t, which grows." }
+      - eval_time: 40m
+        alertname: ShoalGroupFallingBehind
+        exp_alerts:
+          - exp_labels: { job: shoal, group: slow, topic: t, severity: warning }
+            exp_annotations: { summary: "Group slow is 24k records behind in t, and that grows." }

@@ -1,4 +1,4 @@
-# Prometheus alert rules. Give each cluster a scrape job of its own. docs/operations.md says what to do about each.
+# Prometheus alert rules. Give each cluster a scrape job of its own. docs/monitoring.md says what to do about each.
 #
 # Figures about the whole cluster count only from brokers that have a controller: what the others know is old.
 groups:
@@ -40,6 +40,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Acknowledged records are gone or may be. `shoal losses` lists the {{ $value }} open alarms."
+
+      - alert: ShoalBadObject
+        expr: max by (job) (shoal_cluster_bad_objects and on (job, instance) shoal_has_controller == 1) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Old records cannot be read: `shoal status` names {{ $value }} missing or corrupt objects."
+
+      - alert: ShoalObjectStoreFailing
+        expr: max by (job) (shoal_cluster_object_store_failing and on (job, instance) shoal_has_controller == 1) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} brokers cannot use the object store. Writes go on until their disks are full."
 
       - alert: ShoalNoController
         expr: max by (job) (shoal_has_controller) == 0
@@ -143,6 +156,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The slowest 1% of writes to {{ $labels.instance }} wait {{ $value | humanizeDuration }}."
+
+      # These two need a scrape of /metrics/named. A group's series move with its coordinator, so they are joined over brokers first.
+      - alert: ShoalGroupStuck
+        expr: delta((max by (job, group, topic) (shoal_group_lag_records))[15m:1m]) > 0 and changes((max by (job, group, topic) (shoal_group_committed_offsets))[15m:1m]) == 0 and max by (job, group, topic) (shoal_group_members) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has members, but commits nothing in {{ $labels.topic }}, which grows."
+
+      - alert: ShoalGroupFallingBehind
+        expr: max by (job, group, topic) (shoal_group_lag_records) > 10000 and deriv((max by (job, group, topic) (shoal_group_lag_records))[15m:1m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is {{ $value | humanize }} records behind in {{ $labels.topic }}, and that grows."
 
       - alert: ShoalClockWrong
         expr: abs(shoal_clock_ahead_seconds) > 5

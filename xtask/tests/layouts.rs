@@ -10,8 +10,19 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item};
 
 /// The others encode only JSON, in which fields have names.
-const CRATES: [&str; 9] =
-    ["auth", "base", "groups", "membership", "metadata", "node", "quorum", "replication", "storage"];
+const CRATES: [&str; 11] = [
+    "auth",
+    "base",
+    "groups",
+    "membership",
+    "metadata",
+    "node",
+    "quorum",
+    "replication",
+    "storage",
+    "tier",
+    "transactions",
+];
 
 #[test]
 fn stored_and_sent_types_keep_their_layouts() {

@@ -59,7 +59,7 @@ pub(crate) struct Responder {
     pub memory: usize,
     /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
     pub read_index: Option<Issued>,
-    /// If it has a read index, [the index](shoal_metadata::Fencing token::present_at) after which its client was still there.
+    /// If it has a read index, [the index](shoal_metadata::FencingToken::present_at) after which its client was still there.
     pub present_at: u64,
     /// How many requests came before it on its connection.
     turn: u64,
@@ -115,6 +115,7 @@ pub(crate) struct Connections {
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
+    pub by_topic: crate::topic_meter::TopicMeter,
     pub throttles: Throttles,
     /// See [`Api::large_answers`](crate::Api::large_answers).
     pub large_answers: Vec<ConnectionId>,

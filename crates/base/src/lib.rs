@@ -3,6 +3,7 @@
 mod batch;
 mod batches;
 mod cluster_time;
+mod copy_on_write;
 mod encoding;
 mod frame;
 mod guessers;
@@ -21,19 +22,21 @@ mod strangers;
 pub mod thresholds;
 mod time;
 mod token_bucket;
+mod transaction_message;
 mod verdict;
 mod version;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use batches::{Batches, Packer};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
+pub use copy_on_write::CopyOnWrite;
 pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
 pub use guessers::Guessers;
 pub use health::{HealthReport, Lag, LatePeer, Lateness, PeerHealth, long_pause};
 pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
-pub use prefetch::{prefetch, prefetch_value};
+pub use prefetch::{prefetch, prefetch_room, prefetch_value};
 pub use producer_id::ProducerOwner;
 pub use recent::Recent;
 pub use retention::Retention;
@@ -44,6 +47,9 @@ pub use strangers::{Network, Strangers};
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
+pub use transaction_message::{
+    About, Marker, ProducerEpoch, Ruling, TRANSACTION_PARTITIONS, TransactionMessage,
+};
 pub use verdict::Verdict;
 pub use version::{Version, Versions};
 

@@ -15,11 +15,14 @@ mod informants;
 mod metadata;
 mod offsets;
 mod operator;
+pub mod position;
+mod records;
 mod security;
+mod transactions;
 
 use std::time::Duration;
 
-pub use admin::NewTopic;
+pub use admin::{NewTopic, topic_name};
 pub use client::{Client, Target};
 pub use configs::{Scope, Setting};
 pub use connection::Connection;
@@ -29,6 +32,7 @@ pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
 pub use offsets::{Edge, Offsets};
 pub use security::{Login, Mechanism, Security};
+pub use transactions::{Transaction, Transactions};
 
 #[derive(Clone, Debug)]
 pub struct Config {

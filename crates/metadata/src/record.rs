@@ -102,4 +102,16 @@ pub enum Record {
     ListenersReported(BrokerId, crate::Listeners),
     /// An operator has said that the copied folders from which the cluster has started are no backups.
     DisksMoved,
+    Tiering(Box<crate::TierChange>),
+    TopicMirrored(TopicId, Box<crate::Mirror>),
+}
+
+impl Record {
+    /// The cluster version from which it may be written. An older broker could not read it.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Tiering(_) | Self::TopicMirrored(..) => Version::SECOND,
+            _ => Version::FIRST,
+        }
+    }
 }

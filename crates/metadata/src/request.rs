@@ -84,6 +84,7 @@ pub enum Request {
     ReportRepaired(Vec<PartitionId>),
     /// The sender could not serve these from their starts until it has compacted them.
     ReportOwedCompactions(Vec<PartitionId>),
+    Tiering(crate::TierRequest),
 }
 
 impl Request {
@@ -105,6 +106,7 @@ impl Request {
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportOwedCompactions(_)
+            | Self::Tiering(_)
             | Self::ReportDropped(_) => true,
             _ => false,
         }
@@ -268,6 +270,7 @@ pub enum Admin {
         /// Of its [health](crate::BrokerHealth::since). It keeps a late request from excusing a later absence.
         since: Duration,
     },
+    Mirror(Box<crate::MirrorChange>),
 }
 
 /// The items are separated by commas.

@@ -13,7 +13,8 @@ use shoal_base::{
 use shoal_metadata::{
     Acl, Author, BrokerHealth, BrokerState, Budget, ClockState, Delta, ElectionHistory, Endpoint, EntityName,
     Event, FloatingIp, Floor, Image, NameHold, Operation, Partition, QuotaEntity, Record, Refusals,
-    Registration, ResourceKind, Rule, SetAside, Settings, Skip, SubjectId, TopicConfig, Unreadable,
+    Registration, ResourceKind, Rule, SetAside, Settings, Skip, StoreTrouble, SubjectId, TierChange,
+    TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -127,6 +128,12 @@ fn one_of_each_kind() -> Vec<Record> {
             [("outside".into(), Endpoint { host: "far".into(), port: 41 })].into(),
         ),
         Record::DisksMoved,
+        Record::Tiering(TierChange::TroubleReported(broker, Some(StoreTrouble::Away("late".into()))).into()),
+        Record::TopicMirrored(
+            topic,
+            shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }
+                .into(),
+        ),
     ]
 }
 
@@ -187,6 +194,8 @@ fn records_and_images_keep_their_bytes() {
         kind 43: bfb8d345
         kind 44: 73d29f0a
         kind 45: cde8915c
+        kind 46: e940e9c2
+        kind 47: a5779a52
         image: d843ed7c
     "#]]
     .assert_eq(&checksums);

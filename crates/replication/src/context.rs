@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId, Sender, TokenBucket};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
 use shoal_metadata::{BrokerState, Image, Task};
 use shoal_storage::{Log, Lsn, Store};
+use shoal_tier::Tiering;
 
 use crate::barrier::{Barrier, Waiting};
 use crate::catch_up::pace::Pace;
@@ -51,6 +52,7 @@ pub struct Context {
     /// Those that have yet to be reported.
     pub owed_compactions: Vec<PartitionId>,
     pub expiries: Expiries,
+    pub tiering: Tiering,
 }
 
 /// Which batches this broker's followers take.
@@ -105,6 +107,7 @@ impl Context {
             barrier: Barrier::default(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
+            tiering: Tiering::new(me),
         }
     }
 
@@ -129,9 +132,18 @@ impl Context {
         self.rounds
     }
 
+    /// This run has forgotten records. Our next one is a suspect, and must outrank no replica that has them.
+    pub fn note_reverted(&mut self, id: PartitionId) {
+        self.store.clear_stamp(id);
+        self.after_sync(AfterSync::Reverted);
+        self.is_reverted = true;
+    }
+
     /// Waits for all that has been written so far.
     pub fn after_sync(&mut self, then: AfterSync) {
-        self.unsynced.push_back((self.store.written(), then));
+        let written = self.store.written();
+        assert!(self.unsynced.back().is_none_or(|&(last, _)| last <= written), "LSNs only rise");
+        self.unsynced.push_back((written, then));
     }
 
     /// For a refusal that a deposed leader would give wrongly.
@@ -154,8 +166,8 @@ impl Context {
         self.owed_compactions.extend(log.must_compact_first(log.start()).then_some(id));
     }
 
-    pub fn may_take(&mut self, batch: &NewBatch) -> Result<(), Refusal> {
-        if self.disk_full || self.overwhelmed || !self.store.can_store(batch.len()) {
+    pub fn may_take(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if self.disk_full || self.overwhelmed || !self.store.can_store(bytes) {
             return Err(Refusal::DiskTrouble);
         }
         if self.controller.is_none() && self.image.settings().writes_need_controller {

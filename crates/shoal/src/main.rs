@@ -4,8 +4,9 @@ mod commands;
 mod config_file;
 mod connect;
 mod kafka_flags;
-mod position;
 mod print;
+#[cfg(test)]
+mod reference;
 mod units;
 
 use std::io;

@@ -87,7 +87,8 @@ fn plan(
     topics::refuse_internal(topic)?;
     let partition = topics::partition_of(topic, asked.partition_index)?;
     let leading = replicas.leading(partition)?;
-    if !topic.config.retention.delete {
+    // A compacted topic may begin anywhere, and so must its copy.
+    if !topic.config.retention.delete && !topic.is_mirrored() {
         return Err(ErrorCode::PolicyViolation.into());
     }
     let before = match asked.offset {
@@ -96,6 +97,12 @@ fn plan(
         HIGH_WATERMARK => leading.high_watermark,
         _ => return Err(ErrorCode::OffsetOutOfRange.into()),
     };
+    if let Some(remote) = leading.log.remote() {
+        // Every leader goes on from what its predecessors have uploaded, so only the present one's word is needed.
+        let floor = Floor { offset: before.max(remote.start), epoch: leading.epoch };
+        let start = floor.offset.max(leading.log.kept_from());
+        return Ok((Admin::DeleteRecords { partition, floor, earlier: Vec::new() }, start));
+    }
     let offset = before.max(leading.log.start());
     let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
     // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is

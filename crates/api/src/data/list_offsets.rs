@@ -17,7 +17,7 @@ use shoal_kafka_codec::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
-use shoal_metadata::Operation;
+use shoal_metadata::{Mirror, Operation};
 use shoal_records::Records;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 
@@ -345,7 +345,13 @@ impl Question {
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
-        let (epoch, offset) = match asked {
+        let mirror = replicas.image().topic(self.id?.topic).and_then(|topic| topic.mirror.as_deref());
+        let (epoch, offset) = match (asked, mirror) {
+            // The source's records have the same offsets here, up to the promotion.
+            (0.., Some(Mirror { is_promoted: false, .. })) if asked != epoch.0 => (asked, Offset::MAX),
+            (0.., Some(&Mirror { first_epoch, .. })) if asked < first_epoch.0.min(epoch.0) => {
+                (asked, log.first_batch_after(LeaderEpoch(first_epoch.0 - 1)).max(log.start()))
+            }
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
             _ if !(0..epoch.0).contains(&asked) => return Ok(Some(NOTHING)),
@@ -353,7 +359,7 @@ impl Question {
                 let end = log.first_batch_after(LeaderEpoch(asked));
                 match log.end_of_epoch(LeaderEpoch(asked)) {
                     Some((found, _)) => (found.0, end),
-                    None => (asked, end.max(log.start())),
+                    None => (asked, end.max(log.kept_from())),
                 }
             }
         };
@@ -372,10 +378,13 @@ impl Question {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) =
-            (leading.log.start(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
+            (leading.log.kept_from(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
+        let uploaded = replicas.image().tiers.get(id).filter(|_| start < leading.log.start());
         let time = match asked {
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
-            MAX_TIMESTAMP => leading.log.max_timestamp().unwrap_or(0),
+            MAX_TIMESTAMP => {
+                leading.log.max_timestamp().max(uploaded.map(|it| it.max_timestamp)).unwrap_or(0)
+            }
             time @ 0.. => time,
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
@@ -437,11 +446,15 @@ impl Search {
     ) -> Result<Option<Found>, ErrorCode> {
         while *searched_bytes < SEARCH_BYTES_A_POLL {
             let log = replicas.leading(id).map_err(code_of)?.log;
-            let from = self.scan_from.map(|from| log.skip_earlier(from.max(readable.start), self.time));
+            let from = self.scan_from.map(|from| from.max(readable.start));
             let until = if self.greatest.is_some() { self.log_end.min(readable.end) } else { readable.end };
             let (from, pick) = match from {
                 None => (0, Pick::AsLateAs(self.time)),
-                Some(from) if from < until => (from, Pick::Bytes(SCAN_BYTES)),
+                // The object store is searched, and never scanned.
+                Some(from) if from < log.start().min(until) => (from, Pick::AsLateAs(self.time)),
+                Some(from) if log.skip_earlier(from, self.time) < until => {
+                    (log.skip_earlier(from, self.time), Pick::Bytes(SCAN_BYTES))
+                }
                 Some(_) => return Ok(Some(self.greatest.unwrap_or(NOTHING))),
             };
             let read = Read { reader: self.reader, id, from, isolation: self.isolation, pick };

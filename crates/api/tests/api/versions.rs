@@ -58,10 +58,9 @@ fn old_librdkafka_finds_the_versions_that_turn_its_features_on() {
 fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
     let mut cluster = Cluster::new(1);
     cluster.commit([Record::VersionRaised(Version(10))]);
-    let [feature] = &cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features[..] else {
-        panic!()
-    };
-    assert_eq!((&*feature.name, feature.max_version_level), ("shoal.version", 10));
+    let features = cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features;
+    let levels = Vec::from_iter(features.iter().map(|feature| (&*feature.name, feature.max_version_level)));
+    assert_eq!(levels, [("shoal.version", 10), ("transaction.version", 2)]);
 
     cluster.commit([Record::VersionRaised(Version(8))]);
     let client = cluster.connect(0);
@@ -71,7 +70,7 @@ fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
 
 #[test]
 fn a_client_from_the_future_is_told_our_versions_in_version_zero() {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::new(1).upgraded();
     let client = cluster.connect(0);
     cluster.submit(client, Request::parse(bare_frame(18, 99, b"who knows")).unwrap());
     let response = cluster.receive::<ApiVersionsRequest>(client, 0).unwrap();
@@ -99,7 +98,7 @@ fn a_client_that_reached_the_wrong_broker_is_served_for_a_second_and_one_of_anot
 
 #[test]
 fn what_is_not_spoken_closes_the_connection() {
-    for (key, version) in [(0, 2), (0, 14), (1, 3), (3, -1), (24, 0), (-1, 0), (999, 0)] {
+    for (key, version) in [(0, 2), (0, 14), (1, 3), (3, -1), (24, 4), (27, 1), (-1, 0), (999, 0)] {
         let refusal = Request::parse(bare_frame(key, version, &[0; 64])).unwrap_err();
         assert_eq!(refusal, Malformed::Unsupported { key, version });
     }
@@ -126,7 +125,7 @@ fn survives(cluster: &mut Cluster, frame: Bytes) -> bool {
 
 #[test]
 fn every_version_of_every_api_answers_arbitrary_bodies() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = Cluster::new(2).upgraded();
     let mut state = 1u64;
     let mut below = |bound: usize| {
         state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -152,7 +151,7 @@ fn every_version_of_every_api_answers_arbitrary_bodies() {
 
 #[test]
 fn no_cut_or_changed_byte_of_a_real_request_does_harm() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = Cluster::new(2).upgraded();
     let (write, read) = (produce(&[(0, &small()), (1, &small())]), fetch(&[(0, 0), (1, 0)]));
     for frame in [frame_of(&write, 3), frame_of(&write, 13), frame_of(&read, 4), frame_of(&read, 18)] {
         for at in 0..frame.len() {

@@ -6,13 +6,14 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
 use shoal_metadata::{
-    Image, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig, check_keys_exist_in,
+    Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig,
+    check_keys_exist_in,
 };
 
 use super::{Answer, check_assignment, find_topic, refuse};
 use crate::draft::Draft;
 use crate::layout::Layout;
-use crate::{leadership, names, placement, words};
+use crate::{leadership, names, placement, tiers, words};
 
 const EPOCHS: Threshold<i32> =
     threshold!("controller: leader epochs that a partition has left", i32::MAX, 1 << 20);
@@ -29,18 +30,20 @@ struct Assignment {
     by_hand: bool,
 }
 
-pub fn create(
-    draft: &mut Draft,
-    layout: &mut Option<Layout>,
-    rng: &mut SmallRng,
-    name: String,
-    partitions: NewPartitions,
-    config: BTreeMap<String, String>,
-) -> Answer {
+pub struct NewTopic {
+    pub name: String,
+    pub partitions: NewPartitions,
+    pub config: BTreeMap<String, String>,
+    pub mirror: Option<Mirror>,
+}
+
+pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, topic: NewTopic) -> Answer {
+    let NewTopic { name, partitions, config, mirror } = topic;
     let image = draft.image();
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
     check_keys_exist_in(draft.image().version, &config.given)?;
+    tiers::check_config(image, &name, &config)?;
     names::check_free(image, &name)?;
     let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
     let default_copies = image.settings().default_copies_of(&name);
@@ -66,6 +69,10 @@ pub fn create(
     draft.push(Record::TopicCreated { id, uuid, name });
     if wants_default && assignment.lists[0].len() < default_copies {
         draft.push(Record::TopicBeganNarrow(id));
+    }
+    if let Some(mirror) = mirror {
+        draft.note_used(LeaderEpoch(mirror.first_epoch.0 - 1));
+        draft.push(Record::TopicMirrored(id, Box::new(mirror)));
     }
     let first_epoch = draft.image().first_epochs.of_new_partitions();
     if first_epoch > LeaderEpoch(0) {
@@ -112,6 +119,7 @@ pub fn grow(
 
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     let topic = find_topic(draft.image(), id)?.clone();
+    tiers::delete_topic(draft, &topic);
     draft.push(Record::TopicDeleted(id));
     draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
     names::hold(draft, &topic);

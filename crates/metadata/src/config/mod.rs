@@ -4,6 +4,7 @@
 mod defaults;
 mod settings;
 mod stored;
+mod tiering;
 mod topic;
 mod typed;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 pub use defaults::TopicDefault;
 pub use settings::Settings;
 use shoal_base::Version;
+pub use tiering::TieringConfig;
 pub use topic::TopicConfig;
 pub use typed::{tidy_config_name, tidy_config_value};
 
@@ -25,7 +27,8 @@ const LONGEST_VALUE: usize = 1024;
 
 /// The keys that came after the first cluster version, each with its own. A broker that is older would not act on one.
 /// A new value of an old key needs a new key too, since that broker could not even read it.
-const LATER_KEYS: &[(&str, Version)] = &[];
+const LATER_KEYS: &[(&str, Version)] =
+    &[("transaction.max.timeout.ms", Version::SECOND), ("transactional.id.expiration.ms", Version::SECOND)];
 
 /// The cluster version from which a key of a topic or of the cluster may be given.
 fn since(name: &str) -> Version {
@@ -56,6 +59,13 @@ pub struct ConfigKey<T> {
     pub default: &'static str,
     pub doc: &'static str,
     set: fn(&mut T, &str) -> Parsed<()>,
+}
+
+impl<T> ConfigKey<T> {
+    /// Otherwise it is only a hint to Kafka's storage.
+    pub fn has_effect(&self) -> bool {
+        !self.doc.starts_with("No effect")
+    }
 }
 
 /// The error says what was expected instead.
@@ -190,9 +200,9 @@ mod tests {
             ("unclean.leader.election.enable", "true"),
             ("compression.type", "brotli"),
             ("compression.gzip.level", "0"),
-            ("local.retention.ms", "1000"),
+            ("local.retention.ms", "-3"),
             ("errors.deadletterqueue.group.enable", "true"),
-            ("remote.storage.enable", "true"),
+            ("remote.copy.lag.ms", "1000"),
             ("retention.ms", "-2"),
             ("min.insync.replicas", "0"),
             ("retention.minutes", "5"),

@@ -1,15 +1,19 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 //!
+//! A copy *counts* if it is in sync, or if this leader has proposed that it be.
+//!
 //! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
 //! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
 //! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
 //! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
 
+mod copies;
 mod deletion;
 pub mod feeding;
 mod followers;
 mod generations;
 mod in_sync;
+mod markers;
 mod matching;
 mod prefix;
 mod progress;
@@ -156,15 +160,9 @@ impl Leader {
         check: SequenceCheck,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        if self.lacks_replicas() {
-            return Err(Refusal::TooFewReplicas);
-        }
-        if self.writes.stuck {
-            return Err(Refusal::Overdue);
-        }
-        self.watch(cx);
+        self.begin_write(cx)?;
         match check {
-            SequenceCheck::Next => self.push(cx, batch, waiter),
+            SequenceCheck::Next => self.push(cx, batch, cx.log(self.id).end(), Some(waiter)),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 self.writes.add_retry(cx, end, waiter, Written { base_offset, max_timestamp, is_new: false });
             }
@@ -173,15 +171,28 @@ impl Leader {
                 cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
             }
             SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
+            SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }
         Ok(())
     }
 
+    fn begin_write(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        if self.lacks_replicas() {
+            return Err(Refusal::TooFewReplicas);
+        }
+        if self.writes.stuck {
+            return Err(Refusal::Overdue);
+        }
+        self.watch(cx);
+        Ok(())
+    }
+
     /// Followers get the batch before our own disk has it, so all sync at the same time.
-    fn push(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) {
+    fn push(&mut self, cx: &mut Context, batch: NewBatch, base_offset: Offset, waiter: Option<Waiter>) {
         let log = cx.log(self.id);
-        let (base_offset, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        assert!(log_end >= self.epoch_start, "a leader's log is not cut during its epoch");
         self.usage.count_write(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
@@ -192,7 +203,7 @@ impl Leader {
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
-                if *sent != base_offset {
+                if *sent != log_end {
                     cx.pace.note_missed(batch.len());
                 } else if peer.has_room() {
                     peer.push_batch(now, *session, high_watermark, &batch);
@@ -210,7 +221,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
-        self.writes.add(cx, end, waiter, written);
+        waiter.into_iter().for_each(|waiter| self.writes.add(cx, end, waiter, written));
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
@@ -250,11 +261,21 @@ impl Leader {
             self.writes.note_commit(held);
         }
         let known = self.followers.held_by_all(&self.own, |copy| copy.high_watermark.synced);
+        assert!(known <= cx.log(self.id).committed(), "only what is committed is acknowledged");
+        assert!(
+            !self.writes.are_waiting() || self.followers.isr_size() >= self.followers.min_isr,
+            "no write waits while the ISR is too small"
+        );
         self.writes.acknowledge_until(cx, known);
     }
 
     /// Raises the high watermark, and has every copy sync it.
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
+        let log = cx.log(self.id);
+        assert!(
+            log.committed() < high_watermark && high_watermark <= log.end(),
+            "a commit rises within the log"
+        );
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
@@ -281,6 +302,7 @@ impl Leader {
         self.cut_uncommitted_tail(cx);
         cx.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
+        cx.tiering.stop_leading(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
     }
 
@@ -294,7 +316,12 @@ impl Leader {
         self.followers.get_mut(broker)
     }
 
-    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+    /// Retention spares what committed reads have yet to reach, except on a full disk: a marker needs room too.
+    pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
+        if !cx.disk_full && !self.followers.iter().any(|follower| follower.is_full) {
+            mark!("replication: retention waits for a transaction", if cx.log(self.id).last_stable() < expired.start);
+            expired.start = expired.start.min(cx.log(self.id).last_stable());
+        }
         self.deletion.add(expired);
         self.watch(cx);
     }
@@ -323,12 +350,12 @@ impl Leader {
         self.settled_start.is_settled(cx, self.id, &self.followers)
     }
 
-    /// Every copy that counts has synced a high watermark of at least this, or has waived that.
+    /// Every copy that counts has synced a high watermark of at least this.
     pub fn acknowledged(&self) -> Offset {
         self.writes.acknowledged
     }
 
-    /// No later epoch had begun by this round.
+    /// No later epoch had begun by this round of the read barrier.
     pub fn confirmed_round(&self) -> u64 {
         self.writes.confirmed_round
     }

@@ -17,7 +17,7 @@ pub struct Writes {
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     pub doubted: Vec<Doubted>,
-    /// No later epoch had begun by this round, since a write that was taken then has been committed.
+    /// No later epoch had begun by this round of the read barrier, since a write that was taken then has been committed.
     pub confirmed_round: u64,
     /// Writes have waited too long, and new ones are refused until that changes.
     pub stuck: bool,
@@ -29,7 +29,7 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
-    /// The broker's last round when it was taken.
+    /// The broker's last round of the [read barrier](crate::barrier) when it was taken.
     round: u64,
 }
 
@@ -56,6 +56,7 @@ impl Writes {
 
     /// For a batch that has just been appended.
     pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
+        assert!(self.waiting.back().map_or(self.acknowledged, |last| last.end) < end, "writes wait in order");
         self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.rounds });
     }
 
@@ -96,6 +97,13 @@ impl Writes {
         let waiters =
             self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
         cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
+    }
+
+    pub fn give_up_doubted_of(&mut self, cx: &mut Context, producer: i64) {
+        let is_its =
+            |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
+        let its = self.doubted.extract_if(.., is_its);
+        cx.notices.extend(its.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
     }
 
     /// Refuses the batches that have waited longer for their originals.

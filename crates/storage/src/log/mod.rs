@@ -9,10 +9,13 @@ mod evicted;
 mod fingerprint;
 mod generation;
 mod producer_ids;
+mod producer_table;
 mod producers;
+mod remote;
 mod retention;
 mod tail;
 mod tiers;
+mod transactions;
 mod transferred;
 
 use serde::{Deserialize, Serialize};
@@ -32,10 +35,13 @@ pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
 pub use self::producers::{Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
-pub use self::retention::{Cutoffs, Expiry};
+pub use self::retention::{Cutoffs, Expiry, Vintage};
 use self::tail::Tail;
 pub(crate) use self::tail::{PACKED_BELOW, Packed};
 pub(crate) use self::tiers::{Tier, TierBytes};
+pub use self::transactions::{
+    Aborted, AbortedBatches, LastMarker, OpenTransaction, SharedTransactions, Transactions,
+};
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -47,6 +53,8 @@ pub struct Log {
     pub(crate) tail: Tail,
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
     pub retention: Option<Retention>,
+    /// Likewise unknown until then.
+    pub(crate) remote: Option<std::ops::Range<Offset>>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
@@ -92,6 +100,9 @@ struct State {
     /// A checkpoint has it at its end.
     #[serde(skip)]
     provenance: Provenance,
+    /// Likewise.
+    #[serde(skip)]
+    transactions: SharedTransactions,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -179,7 +190,7 @@ impl Log {
 
     /// What a log that starts here must be told, to recognise the same retries as this one.
     pub fn producers_before(&self, start: Offset) -> PastProducers {
-        self.state.producers.before(start)
+        self.state.producers.before(start).with(self.state.transactions.before(start))
     }
 
     /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
@@ -196,6 +207,11 @@ impl Log {
     pub fn check_replacement(&self, header: BatchHeader<'_>) -> SequenceCheck {
         match header.sequence() {
             None => SequenceCheck::Next,
+            Some(Sequence { producer, .. })
+                if !header.is_transactional() && self.state.transactions.is_open_for(producer) =>
+            {
+                SequenceCheck::OutsideTransaction
+            }
             Some(sequence) if self.state.producers.is_unknowable(sequence, header.base_timestamp()) => {
                 mark!("storage: a batch may be an evicted producer's retry");
                 SequenceCheck::Unknowable
@@ -219,14 +235,20 @@ impl Log {
         self.state.producers.end_of(producer)
     }
 
+    /// Of each producer that it knows, with the batch's greatest timestamp.
+    pub fn last_batches(&self) -> impl Iterator<Item = (Sequence, i64)> {
+        self.state.producers.last_batches()
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }
 
-    /// A hint that this producer's batch will soon be appended. Hints that are given together wait for memory
-    /// together, where the appends would wait one after another.
-    pub fn expect_producer(&self, producer: i64) {
-        self.state.producers.prefetch(producer);
+    /// A hint that batches of these producers will soon be appended to these logs. They then wait for memory together,
+    /// where the appends would wait one after another.
+    pub fn expect_producers(coming: &[(&Self, i64)]) {
+        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_entry(producer));
+        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_batches(producer));
     }
 
     pub(crate) fn producer_bytes(&self) -> TierBytes {
@@ -245,6 +267,7 @@ impl Log {
     pub(crate) fn commit(&mut self, high_watermark: Offset) -> bool {
         let before = self.state.committed;
         self.state.committed = high_watermark.clamp(before, self.state.end);
+        self.state.transactions.commit(self.state.committed);
         self.state.committed > before
     }
 
@@ -256,10 +279,12 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
-            Change::Adopt(transferred) => self.is_continued_by(transferred),
+            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => {
+                self.is_continued_by(transferred)
+            }
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
-            Change::Restart { start, .. } => *start >= 0,
+            Change::Restart { start, .. } | Change::RestartWith { start, .. } => *start >= 0,
             Change::Stamp(_)
             | Change::Remove
             | Change::Label(_)
@@ -282,6 +307,12 @@ impl Log {
     /// Returns the segments that the change made useless.
     pub(crate) fn apply(&mut self, change: &Change) -> Vec<Segment> {
         assert!(self.admits(change), "a change does not fit the log {}..{}", self.start(), self.end());
+        let useless = self.carry_out(change);
+        assert!([self.start(), self.committed(), self.end()].is_sorted(), "a log's offsets stay in order");
+        useless
+    }
+
+    fn carry_out(&mut self, change: &Change) -> Vec<Segment> {
         match change {
             Change::Append { batch, arrived, committed } => {
                 self.commit(*committed);
@@ -308,6 +339,7 @@ impl Log {
             }
             Change::Purged(purged) => {
                 self.state.cleaning.purged = *purged;
+                self.state.transactions.close_before(*purged);
                 Vec::new()
             }
             Change::Promise(before) => {
@@ -322,6 +354,11 @@ impl Log {
                 self.state.provenance = **provenance;
                 Vec::new()
             }
+            Change::AdoptWith(transferred, transactions) => {
+                self.add_segments(transferred);
+                self.set_transactions(transactions.clone());
+                Vec::new()
+            }
             Change::Adopt(transferred) => {
                 self.add_segments(transferred);
                 Vec::new()
@@ -330,6 +367,11 @@ impl Log {
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
             Change::Restart { start, epoch, past } => self.restart(*start, *epoch, past),
+            Change::RestartWith { start, past, transactions } => {
+                let useless = self.restart(*start, None, past);
+                self.set_transactions(transactions.clone());
+                useless
+            }
             Change::Remove => self.restart(0, None, &PastProducers::default()),
         }
     }
@@ -342,6 +384,7 @@ impl Log {
             header.base_offset()..header.end_offset(),
         );
         note_batch(&mut state.producers, &mut state.cleaning.gaps_before, header, state.end, state.committed);
+        state.transactions.note(batch, state.cleaning.purged);
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
@@ -356,6 +399,7 @@ impl Log {
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
         state.producers.truncate(to);
+        state.transactions.truncate(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
         let useless = state.segments.split_off(kept);
@@ -369,6 +413,8 @@ impl Log {
         let state = &mut self.state;
         (state.start, state.committed) = (start, state.committed.max(start));
         state.epochs.raise_start(start);
+        state.transactions.commit(start);
+        state.transactions.forget_aborted(start);
         state.arrivals.forget_until(start);
         self.tail.raise_start(start);
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()

@@ -2,11 +2,13 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else. A few more only give up records of a compacted partition.
+//! that their load can fill, and a few are about nothing else. Some have transactions beside their load.
+//! A few more only give up records of a compacted partition.
 
 mod absence;
 mod addresses;
 mod bad_start;
+mod billing;
 pub mod calm;
 mod copied_folders;
 mod crowding;
@@ -17,6 +19,7 @@ mod holes;
 mod late_mount;
 mod load;
 mod lone_voter;
+mod mirrored;
 mod mishaps;
 mod nemesis;
 mod outage;
@@ -25,12 +28,15 @@ mod rot;
 mod second_lives;
 mod settings;
 mod take_over;
+mod tiers;
 
+use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
 use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
 use tracing::info;
 
+use self::billing::Billing;
 use self::load::Load;
 use self::nemesis::Nemesis;
 use crate::check::TIME_TO_REPAIR;
@@ -41,12 +47,19 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
     match Dice::new(!seed).chance(0.09) {
+        _ if has_transactions(seed) => Sim::run(setup, async |sim| storm(sim, true).await),
         true => Sim::run(crowding::adapt(setup), crowding::story),
         false if seed % 40 == 39 => {
             Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
         }
-        false => Sim::run(setup, storm),
+        false if seed % 20 == 6 => Sim::run(setup, mirrored::story),
+        false => Sim::run(setup, async |sim| storm(sim, false).await),
     }
+}
+
+/// Their coordinators' partitions make these seeds several times slower than the others.
+pub fn has_transactions(seed: u64) -> bool {
+    seed % 12 == 4
 }
 
 fn draw_setup(seed: u64) -> Setup {
@@ -76,6 +89,9 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
+        has_object_store: seed % 3 == 1,
+        // These begin as the last release, and may be upgraded amid the faults.
+        versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
     }
 }
 
@@ -83,7 +99,12 @@ fn draw_setup(seed: u64) -> Setup {
 fn draw_thresholds(dice: &mut Dice) -> Lowered {
     let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
     // No log of a seed is long enough for a transfer otherwise.
-    let share_of = |name| if name == "replication: bytes of a range" { 0.75 } else { share };
+    let share_of = |name| match name {
+        "replication: bytes of a range" => 0.75,
+        // Only what the control planes carry can be made late.
+        "replication: bytes on a link that a message about a transaction follows" => 0.6,
+        _ => share,
+    };
     let lower = |name| dice.chance(share_of(name)).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
     thresholds::all().into_iter().filter_map(lower).collect()
 }
@@ -98,7 +119,7 @@ async fn grow_old(sim: &Sim) {
     sim.skip(age);
 }
 
-async fn storm(sim: Sim) {
+async fn storm(sim: Sim, has_transactions: bool) {
     info!("{:?}", sim.world().setup);
     let mut load = Load::draw(&sim);
     let mut nemesis = Nemesis::draw(&sim, load.min_copies());
@@ -126,9 +147,14 @@ async fn storm(sim: Sim) {
             sim.go_unattended().await;
         }
     }
+    let mut billing = None;
+    if has_transactions {
+        billing = Some(sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", Billing::begin(&sim)).await);
+    }
     let address_trouble = addresses::trouble(&sim);
+    let store_trouble = tiers::trouble(&sim);
     nemesis.rage().await;
-    address_trouble.into_iter().for_each(|task| sim.cancel(task));
+    address_trouble.into_iter().chain(store_trouble).for_each(|task| sim.cancel(task));
     sim.grow_disks();
     sim.heal();
     sim.spawn(async |sim| lift_quotas(&sim).await);
@@ -140,6 +166,10 @@ async fn storm(sim: Sim) {
     sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
         .await;
     load.disperse().await;
+    if let Some(billing) = billing {
+        billing.finish().await;
+        return sim.audit().await;
+    }
     sim.audit().await;
     if sim.roll(|dice| dice.chance(0.25)) {
         return disaster::strike(&sim).await;

@@ -50,13 +50,14 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => {
             return Some("*".to_owned());
         }
+        // Any other needs an object store, and comes from `tiers`.
+        "local.retention.ms" | "local.retention.bytes" | "remote.storage.enable" => {
+            return Some(key.default.to_owned());
+        }
         // These take no other.
-        "local.retention.ms"
-        | "local.retention.bytes"
-        | "remote.copy.lag.ms"
+        "remote.copy.lag.ms"
         | "remote.copy.lag.bytes"
         | "errors.deadletterqueue.group.enable"
-        | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
         // Any other would refuse our operator for good.
         "delete.topic.enable" => return Some(key.default.to_owned()),
@@ -92,6 +93,8 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "group.max.session.timeout.ms" => dice.between(HOUR_MS / 2, HOUR_MS),
         "group.consumer.session.timeout.ms" => dice.between(6000, 45_000),
         "offsets.retention.minutes" => dice.scale(1, 4),
+        "transaction.max.timeout.ms" => dice.between(HOUR_MS / 4, HOUR_MS),
+        "transactional.id.expiration.ms" => dice.scale(1000, HOUR_MS),
         "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),

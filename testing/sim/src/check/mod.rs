@@ -16,6 +16,7 @@ mod fairness;
 mod forgetting;
 mod ledger;
 mod liveness;
+mod objects;
 mod order;
 mod overrides;
 mod ownership;
@@ -25,6 +26,7 @@ mod replicas;
 mod room;
 mod survivors;
 mod synced;
+mod transactions;
 
 use std::collections::BTreeSet;
 
@@ -33,10 +35,13 @@ pub(crate) use commands::note_command;
 pub(crate) use evictions::Reach;
 pub(crate) use fairness::{Shares, Wait, check_debts};
 pub(crate) use ledger::{Attempt, RecordId};
+pub(crate) use objects::Key;
 pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
+pub use transactions::Cleanup;
+pub(crate) use transactions::{Inits, Progress, TransactionId};
 
 use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;
@@ -46,12 +51,14 @@ use self::liveness::Liveness;
 use self::order::Order;
 use self::ownership::Ownership;
 use self::registers::Registers;
+use self::transactions::Transactions;
 use crate::TopicPartition;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
     pub bookmarks: Bookmarks,
     pub ownership: Ownership,
+    pub transactions: Transactions,
     pub evictions: Evictions,
     pub order: Order,
     pub registers: Registers,
@@ -64,6 +71,10 @@ pub(crate) struct Checks {
     /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
     pub has_reverted: bool,
     pub has_taken_over: bool,
+    /// As they were before the metadata was last rolled back.
+    pub forgotten_tiers: shoal_metadata::Tiers,
+    /// Some disk has had a limit, so retention may have passed an open transaction.
+    pub may_have_filled: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
@@ -81,6 +92,7 @@ impl Checks {
             ledger: Ledger::default(),
             bookmarks: Bookmarks::default(),
             ownership: Ownership::default(),
+            transactions: Transactions::default(),
             evictions: Evictions::default(),
             order,
             registers: Registers::default(),
@@ -90,6 +102,8 @@ impl Checks {
             ever_forgetful: BTreeSet::new(),
             has_reverted: false,
             has_taken_over: false,
+            forgotten_tiers: Default::default(),
+            may_have_filled: false,
             may_have_lost: false,
             is_unattended: false,
             said_gone: BTreeSet::new(),

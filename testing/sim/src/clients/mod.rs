@@ -8,12 +8,14 @@ mod consumer;
 mod flooder;
 mod going_on;
 mod member;
+mod mirror;
 mod namesake;
 mod producer;
 mod routing;
 #[path = "../../../../crates/api/tests/api/samples.rs"]
 mod samples;
 mod subscriber;
+mod transactions;
 
 use std::fmt;
 use std::rc::Rc;
@@ -30,8 +32,10 @@ use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
+pub(crate) use routing::Route;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
+pub use transactions::{CommittedReader, Flow, Position, TransactionalProducer};
 
 /// A partition as clients name it. The ledger follows only the first topic of a name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

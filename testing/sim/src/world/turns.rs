@@ -24,7 +24,7 @@ const OVERSLEEPING: f64 = 0.05;
 /// Turns in a row that had no work and yet asked for another at once.
 const MOST_IDLE_TURNS: u32 = 1000;
 /// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
-const LOADS_A_PIECE: &str = "groups: loading takes several polls";
+const LOADS_A_PIECE: &str = "coordinator: loading takes several polls";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Plane {
@@ -224,11 +224,15 @@ impl World {
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
+                DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
                 DataOutput::Control(FromData::Ask(request))
                     if (self.machine(broker).loses_request)(&request) => {}
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
                         (FromData::Admin(_, admin, _), _) => note_command(admin),
+                        (FromData::Inquiry(to, shoal_node::Inquiry::OfTransactions(messages)), _) => {
+                            self.delay_some(broker, to.id, messages)
+                        }
                         (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
                             process.clients.scheduler.report(load)

@@ -42,6 +42,8 @@ mod slow_brokers;
 mod slowest_waits;
 mod stalls;
 mod starvation;
+mod tiers;
+mod transactions;
 mod transfers;
 mod upgrades;
 mod voters;

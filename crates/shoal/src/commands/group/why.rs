@@ -1,16 +1,14 @@
 //! `shoal group why`: finds where a group is behind and commits nothing, and shows the record at which it stands.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
-use kafka_protocol::messages::FetchRequest;
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use serde::Serialize;
-use shoal_base::{Batch, Offset};
-use shoal_client::{Client, Edge, Group, Position, Scope, Setting, Target, check};
+use shoal_base::Offset;
+use shoal_client::{Client, Edge, Group, Position, Scope, Setting, Transaction};
 use shoal_metadata::words::count;
-use shoal_records::Records;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::find_topic;
@@ -42,6 +40,8 @@ struct Stuck {
     record: Option<serde_json::Value>,
     retention: String,
     skip: Option<String>,
+    /// The transactional id of the oldest unfinished transaction in the partition.
+    transaction: Option<String>,
 }
 
 pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
@@ -62,8 +62,14 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     }
     still.sort_by_key(|it| std::cmp::Reverse(it.lag));
     let (stuck_partitions, mut stuck) = (still.len(), Vec::new());
+    // A cluster whose version is too low has none.
+    let transactions = client.transactions(false).await.map_or(Vec::new(), |it| it.found);
     for position in still.into_iter().take(MOST_SHOWN) {
-        stuck.push(examine(client, name, position).await?);
+        let is_there = |it: &&Transaction| {
+            it.partitions.get(&position.topic).is_some_and(|it| it.contains(&position.partition))
+        };
+        let transaction = transactions.iter().find(is_there).map(|it| it.transactional_id.clone());
+        stuck.push(Stuck { transaction, ..examine(client, name, position).await? });
     }
     Ok(Diagnosis { group: name.to_owned(), members: members.len(), lag, stuck_partitions, stuck })
 }
@@ -92,6 +98,7 @@ async fn examine(client: &Client, group: &str, position: Position) -> Result<Stu
         retention,
         skip: skip.transpose()?,
         record: found.map(|it| it.json),
+        transaction: None,
         position,
     })
 }
@@ -102,37 +109,15 @@ struct Found {
     json: serde_json::Value,
 }
 
-async fn first_record(client: &Client, position: &Position, mut from: Offset) -> Result<Option<Found>> {
-    let (topic, began) = (client.topic(&position.topic).await?, Instant::now());
-    let unreadable =
-        || format!("{}-{} cannot be read; see `shoal status`", position.topic, position.partition);
-    let leader = Target::Broker(topic.leader(position.partition).with_context(unreadable)?);
-    while Some(from) < position.end {
-        ensure!(began.elapsed() < client.config().patience, unreadable());
-        let partition = FetchPartition::default().with_partition(position.partition).with_fetch_offset(from);
-        let wanted = FetchTopic::default().with_topic(topic.name.clone()).with_topic_id(topic.id);
-        let wanted = wanted.with_partitions(vec![partition.with_partition_max_bytes(1)]);
-        let request =
-            FetchRequest::default().with_min_bytes(1).with_max_wait_ms(500).with_topics(vec![wanted]);
-        let fetched = client.call(leader, &request, |response| {
-            let answer =
-                response.responses.into_iter().flat_map(|it| it.partitions).next().unwrap_or_default();
-            check(answer.error_code, None).map(|()| answer.records.unwrap_or_default())
-        });
-        let mut bytes = fetched.await.with_context(unreadable)?;
-        while !bytes.is_empty() {
-            let batch = Batch::split_from(&mut bytes)?;
-            let mut records = Records::of(&batch)?;
-            while let Some(record) = records.next_record()? {
-                if record.offset >= from {
-                    let json = record_as_json(Some(position.partition), record);
-                    return Ok(Some(Found { offset: record.offset, unix_ms: record.timestamp, json }));
-                }
-            }
-            from = from.max(batch.header().end_offset());
-        }
-    }
-    Ok(None)
+async fn first_record(client: &Client, position: &Position, from: Offset) -> Result<Option<Found>> {
+    let (Position { topic, partition, end, .. }, mut found) = (position, None);
+    let looked = client.look_at(topic, *partition, from..end.unwrap_or(from), |record| {
+        let json = record_as_json(Some(*partition), record);
+        found = Some(Found { offset: record.offset, unix_ms: record.timestamp, json });
+        ControlFlow::Break(())
+    });
+    looked.await.with_context(|| format!("{topic}-{partition} cannot be read; see `shoal status`"))?;
+    Ok(found)
 }
 
 /// A record ages from its arrival, which clients are not told. Its timestamp is the best guess at that.
@@ -166,14 +151,22 @@ pub fn explain(Diagnosis { group, members, lag, stuck_partitions, stuck }: &Diag
         (.., 0) => format!("{group} has no members, and is behind in {partitions}."),
         _ => format!("{group} is behind in {partitions}, and committed nothing there for {WATCH:?}."),
     }];
-    for Stuck { position, missed, record, retention, skip } in stuck {
+    for Stuck { position, missed, record, retention, skip, transaction } in stuck {
         let Position { topic, partition, committed, lag, .. } = position;
         lines.push(format!(
             "\n{topic}-{partition} stands at offset {committed}, with a lag of {}.",
             super::records(*lag)
         ));
         lines.extend((*missed > 0).then(|| format!("  The first {missed} of those have been deleted.")));
-        let (Some(record), Some(skip)) = (record, skip) else { continue };
+        if let Some(id) = transaction {
+            lines.push(format!("  The transaction of {id:?} is unfinished here, and read_committed consumers wait for it; see `shoal transaction`."));
+        }
+        let (Some(record), Some(skip)) = (record, skip) else {
+            lines.extend(
+                transaction.is_none().then(|| "  No record follows that a consumer would be given.".into()),
+            );
+            continue;
+        };
         // JSON leaves some control characters as they are.
         let text = record.to_string().replace(char::is_control, "\u{fffd}");
         lines.push(format!("  The next record: {}", console::truncate_str(&text, LONGEST_RECORD_SHOWN, "…")));
