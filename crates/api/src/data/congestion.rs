@@ -11,8 +11,8 @@ use std::time::Duration;
 use shoal_base::mark;
 use shoal_metadata::Settings;
 
-/// The limit settles at this share of the median write's queueing. Gathering itself adds about four times the limit to
-/// that, so this must stay well above four, or the limit would keep itself up.
+/// The limit settles at this share of the median write's queueing. Gathering itself adds about five times the limit to
+/// that, so this must stay well above five, or the limit would keep itself up.
 const SHARE: u32 = 10;
 /// The limit changes by this factor at each review, so a short stall hardly moves it.
 const STEP: f64 = 1.25;

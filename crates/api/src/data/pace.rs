@@ -14,13 +14,13 @@ use super::congestion::Congestion;
 use crate::ConnectionId;
 
 const WINDOW: Duration = Duration::from_millis(100);
-/// A write meets the wait about four times on its way, which makes a third of that time.
+/// A write meets the wait about five times on its way, which makes under half of that time.
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
 /// trickles then take less of it from writers.
-const TURNS_A_TRICKLE: u32 = 4;
+const TURNS_A_TRICKLE: u32 = 6;
 const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 
 #[derive(Default)]

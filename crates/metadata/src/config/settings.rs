@@ -95,7 +95,7 @@ impl Default for Settings {
             longest_transaction: Duration::from_mins(15),
             transactional_id_expiry: Duration::from_hours(7 * 24),
             retention_grace: Retention::default().grace,
-            longest_gathering: Duration::from_micros(1500),
+            longest_gathering: Duration::from_micros(1000),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
             fetch_from_followers: true,
@@ -409,7 +409,7 @@ impl Settings {
         ConfigKey {
             name: "gather.max.us",
             kind: Long,
-            default: "1500",
+            default: "1000",
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))

@@ -51,7 +51,7 @@ fn black_out(cluster: &mut Cluster) {
 fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
     under_load(Setup::of(3), |cluster| {
         let everyone = cluster.everyone();
-        // With the default of 1.5 ms, work gathers only at a rate that would starve the tests that run beside this.
+        // With the default of 1 ms, work gathers only at a rate that would starve the tests that run beside this.
         assert!(cluster.shoal(0, &["settings", "set", "gather.max.us=10000"]).status.success());
         let crowd = on_every_broker(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
         for &id in &everyone {
