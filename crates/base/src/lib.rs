@@ -58,3 +58,19 @@ pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
     pieces.for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
+
+/// Switches for one experiment.
+pub mod x {
+    use std::sync::atomic::AtomicBool;
+    pub static HOLD: AtomicBool = AtomicBool::new(false);
+    pub static BUSY: AtomicBool = AtomicBool::new(false);
+    #[macro_export]
+    macro_rules! switch {
+        ($name:literal, $default:expr) => {{
+            static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+                std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+            });
+            *IT
+        }};
+    }
+}

@@ -50,6 +50,13 @@ impl DiskLanes {
             Lane::Transfer => &self.transfer,
         };
         let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
-        workers.run(move || done.send(DataMail::Input(DataInput::Disk(job.run(&*disk)))));
+        let waiter = matches!(job.lane(), Lane::Wal).then(std::thread::current);
+        shoal_base::x::BUSY.fetch_or(waiter.is_some(), std::sync::atomic::Ordering::SeqCst);
+        workers.run(move || {
+            let outcome = job.run(&*disk);
+            shoal_base::x::BUSY.fetch_and(waiter.is_none(), std::sync::atomic::Ordering::SeqCst);
+            done.send(DataMail::Input(DataInput::Disk(outcome)));
+            waiter.inspect(|it| it.unpark());
+        });
     }
 }

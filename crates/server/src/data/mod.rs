@@ -111,24 +111,47 @@ impl DataLoop {
         crate::recycling::begin_on_this_thread();
         let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut deadline = Some(Moment::START);
+        let (mut is_early, mut beat_began) = (false, Moment::START);
+        use shoal_base::{switch, x};
+        use std::sync::atomic::Ordering::SeqCst;
+        let mut is_late = false;
         loop {
             self.reactor.wait(deadline, &mut mail);
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
+            if !is_late {
+                beat_began = began;
+            }
+            x::HOLD.store(is_late && switch!("X_HOLD", 0) == 1, SeqCst);
             self.lend_readers_of_links(began);
             self.read_links(&mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
-            self.serve_clients(now);
+            if if switch!("X_CLIENTS", 0) == 1 { !is_late } else { !is_early } {
+                self.serve_clients(now);
+            }
             self.plane.set_shedding(self.clients.scheduler.is_shedding());
             self.poll(now, &mut outputs);
             self.clients.scheduler.set_pressure(self.plane.pressure());
 
             outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
-            self.lend_writers(clock::moment());
-            self.flush(now.at);
+            if !is_early || switch!("X_FLUSH", 0) == 1 {
+                self.lend_writers(clock::moment());
+                self.flush(now.at);
+            } else {
+                self.clients.flush(now.at);
+            }
+            if std::mem::take(&mut is_early) {
+                let until = beat_began + self.plane.pace(now.at);
+                while x::BUSY.load(SeqCst) && clock::moment() < until {
+                    thread::park_timeout(until - clock::moment());
+                }
+                (is_late, deadline) = (true, Some(Moment::START));
+                continue;
+            }
+            let was_late = std::mem::take(&mut is_late);
             if let Some(until) = self.stop_by {
                 self.wind_down(until);
                 return Ok(());
@@ -141,7 +164,11 @@ impl DataLoop {
             ]);
             deadline = earliest([self.plane.deadline(), undone, accepting]);
             if undone.is_none_or(|due| due > now.at) {
-                self.rest_until(began + self.plane.pace(now.at));
+                self.rest_until(beat_began + self.plane.pace(now.at));
+                is_early = switch!("X_SPLIT", 0) == 1 && !self.plane.pace(now.at).is_zero();
+            }
+            if was_late {
+                deadline = Some(Moment::START);
             }
         }
     }

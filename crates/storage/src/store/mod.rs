@@ -337,7 +337,9 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if let Some(write) = self.wal.poll(now.at, &self.room.reserve, &self.memo) {
+        if !shoal_base::x::HOLD.load(std::sync::atomic::Ordering::Relaxed)
+            && let Some(write) = self.wal.poll(now.at, &self.room.reserve, &self.memo)
+        {
             jobs.push(self.begin(now, Work::Wal(write)));
         }
         while let Some(step) = self.receiving.steps.pop_front_if(|_| self.wal.has_begun()) {
