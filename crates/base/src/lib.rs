@@ -58,3 +58,13 @@ pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
     pieces.for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
+
+/// A switch for one experiment.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *IT
+    }};
+}

@@ -70,7 +70,7 @@ impl Default for Limits {
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
             large_batch: 2 * KB,
-            large_frame: 64 * KB,
+            large_frame: shoal_base::switch!("X_FRAME", 64) * KB,
             shared_file: 64 * MB,
             index_interval: 64 * KB,
             keys: 16 * MB,

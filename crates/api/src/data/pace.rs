@@ -64,7 +64,7 @@ impl Pace {
     pub fn between_trickles(&self, now: Moment) -> Duration {
         match self.wait(now) {
             Duration::ZERO => Duration::ZERO,
-            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
+            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE).max(Duration::from_micros(shoal_base::switch!("X_TRICKLE", 0))),
         }
     }
 

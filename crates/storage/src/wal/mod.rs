@@ -364,7 +364,7 @@ impl Wal {
         }
         // A high watermark follows the last records of a log that falls quiet.
         let must_hint =
-            if frame.payload.has_records { self.hint_at <= now } else { frame.payload.has_commit };
+            if frame.payload.has_records { self.hint_at <= now } else { frame.payload.has_commit && shoal_base::switch!("X_HINT", 1) == 1 };
         if must_hint {
             self.hint_at = now + HINT_EVERY;
         }

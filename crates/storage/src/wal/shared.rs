@@ -79,7 +79,7 @@ impl Cursor {
 
 /// The rest of a shared frame is still copied to segments, and here it is waste.
 pub(super) fn is_worth_sharing(payload: &Payload, limits: &Limits) -> bool {
-    payload.len() as u64 >= limits.large_frame && payload.large_bytes >= payload.len() / 8 * 7
+    payload.len() as u64 >= limits.large_frame && payload.large_bytes >= payload.len() / 8 * shoal_base::switch!("X_EIGHTHS", 7) as usize
 }
 
 /// A frame as a start finds it.
