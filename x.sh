@@ -18,5 +18,5 @@ case $n in
 5) ys /tmp/s.toml cf b700;;
 6) ys rack-loss-stock b700; python3 -c "
 import json,glob
-r=json.load(open(glob.glob('/tmp/out/rack*/result.json')[0])); print([k for k,v in r.items() if isinstance(v,(list,dict))]); print([round(s['p99_ms']) for s in r['seconds']], [round(s['p50_ms']) for s in r['seconds']])";;
+r=json.load(open(glob.glob('/tmp/out/rack*/result.json')[0])); print([round(s) for s in r['p99_ms_by_second']])";;
 esac
