@@ -9,5 +9,8 @@
 The script came with [the rule for queues](../slowest-waits.md), and held until followers stopped answering the leader's sync under the defaults. That takes frames off the link, so the same surge presumably builds its queue more slowly.
 The broker lags after 1.2 s, and still leads after 2 s. The cause was not traced. The script's load and limit are unchanged.
 
-**The fix** came with [the removal of one round](../one-round.md#why-it-was-removed), since which the script holds with each of seven dice. The commit at which it began to fail had also left writes waiting for the next
-review whenever their leader synced last, and the removal ended that. That this was the cause is an inference.
+**The cause.** A broker had to find most of its peers owing an answer for 250 ms, all at one moment. But the link drops what would queue for over 100 ms, so only the connections that wait for a retransmission owe one for so long.
+Whether most did at once was luck. The script held again once [one round was removed](../one-round.md#why-it-was-removed), for which we first gave the credit to another fix, and failed again with fewer bytes on the link.
+
+**The fix.** An answer need only be later than the tolerated wait, as the one before it was. With six other dice the leaders then left after 1.30 to 1.86 s.
+The same luck had let one broker be demoted when every link was narrow, since too few said that they had a queue.
