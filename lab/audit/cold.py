@@ -19,7 +19,6 @@ TIERED = {
     "remote.storage.enable": "true",
     "segment.bytes": 200_000,
     "local.retention.ms": 2000,
-    "remote.copy.lag.ms": 1000,
 }
 RATE = 150  # records a second
 

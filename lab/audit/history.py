@@ -4,7 +4,7 @@ import json
 import sys
 from collections import Counter, defaultdict, namedtuple
 
-from record import PARTITIONS
+from record import PARTITIONS, REBORN
 
 SKEW = 0.2  # seconds by which a broker's machine may disagree with the clients' about the time
 PROMISED = 15  # seconds in which a partition must have a new leader
@@ -26,6 +26,8 @@ class History:
         for notes in self.notes.values():
             notes.sort(key=lambda note: note["at"])
         self.run, self.faults, self.views = self.notes["run"][0], self.notes["fault"], self.notes["view"]
+        for view in self.views:  # The checks of views take it that no topic is deleted.
+            view["partitions"].pop(f"{REBORN}/0", None)
         self.writes += [Write(*(probe[field] for field in Write._fields)) for probe in self.notes["probe"]]
         self.place_implicit_acknowledgements()
 
