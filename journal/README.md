@@ -21,6 +21,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
+- [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
@@ -38,6 +39,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
+- [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
+- [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
 
 ## Speed
 
@@ -86,6 +89,10 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
+- [first-series](first-series.md): every benchmark run before the first release.
+- [scale-runs](scale-runs.md): every run with many brokers before the first release.
+- [watching](watching.md): lag and topics in the metrics, and the pages of the dashboard.
+- [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
@@ -119,6 +126,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
+- [older-figures](older-figures.md): neighbours, overload and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.

@@ -18,6 +18,14 @@ pub struct Batches {
 }
 
 impl Batches {
+    /// For bytes that were such batches, and have stayed in memory since. The last ends at `end`.
+    pub fn of_verified(bytes: Bytes, end: Offset) -> Self {
+        let batches = Self { bytes, end };
+        debug_assert_eq!(batches.headers().last().map(BatchHeader::end_offset), Some(end));
+        debug_assert!(batches.headers().count() == 1 || batches.headers().all(|it| it.record_count() != 0));
+        batches
+    }
+
     pub fn first(&self) -> BatchHeader<'_> {
         BatchHeader::of_verified(&self.bytes)
     }
@@ -64,7 +72,23 @@ impl Batches {
         (end.map(|end| Self { bytes: self.bytes.split_to(len), end }), Some(self.first().size()))
     }
 
-    fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+    /// Adds all but the hidden ones to `pieces`, without copying them. Returns the last batch, if that is hidden.
+    pub fn hide(
+        mut self,
+        is_hidden: impl Fn(BatchHeader<'_>) -> bool,
+        pieces: &mut Vec<Self>,
+    ) -> Option<Batch> {
+        let mut hidden = None;
+        while !self.is_empty() {
+            let kept = self.headers().take_while(|&header| !is_hidden(header));
+            let (len, end) = kept.fold((0, 0), |(len, _), header| (len + header.size(), header.end_offset()));
+            hidden = (len == 0).then(|| Batch(self.bytes.split_to(self.first().size())));
+            pieces.extend((len > 0).then(|| Self { bytes: self.bytes.split_to(len), end }));
+        }
+        hidden
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
         let mut rest = &self.bytes[..];
         iter::from_fn(move || {
             let header = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest))?;

@@ -1,9 +1,10 @@
 //! Consumer groups as an onlooker sees them: their members, and how far behind they are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use kafka_protocol::ResponseError::{
-    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed,
+    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed, UnsupportedVersion,
 };
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -62,6 +63,11 @@ pub struct Position {
     pub topic: String,
     pub partition: i32,
     pub committed: i64,
+    #[serde(skip)]
+    pub leader_epoch: i32,
+    /// What Kafka calls the commit's metadata.
+    #[serde(skip)]
+    pub note: String,
     pub end: Option<i64>,
     pub lag: Option<i64>,
 }
@@ -100,11 +106,23 @@ impl Client {
         groups.found.dedup_by(|a, b| a.name == b.name);
         groups.unanswered.sort_unstable();
 
-        let positions = groups.found.iter().flat_map(|group| &group.positions);
+        self.measure(&mut groups.found).await?;
+        Ok(groups)
+    }
+
+    /// Those that one broker coordinates.
+    pub async fn groups_of(&self, broker: BrokerId) -> Result<Vec<Group>> {
+        let mut groups = self.groups_at(broker, None).await?.0.found;
+        self.measure(&mut groups).await?;
+        Ok(groups)
+    }
+
+    async fn measure(&self, groups: &mut [Group]) -> Result<()> {
+        let positions = groups.iter().flat_map(|group| &group.positions);
         let topics = Vec::from_iter(positions.map(|it| it.topic.clone()).collect::<BTreeSet<_>>());
         let ends = self.offsets(&self.metadata(Some(&topics)).await?.topics, Edge::End).await;
-        groups.found.iter_mut().for_each(|group| group.measure(&ends));
-        Ok(groups)
+        groups.iter_mut().for_each(|group| group.measure(&ends));
+        Ok(())
     }
 
     /// A broker lists only its own groups, so the lists prove a group absent only if its coordinator gave one.
@@ -141,8 +159,7 @@ impl Client {
         let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
         let mut listed = self.call_once(there, &request).await?;
         check(listed.error_code, None)?;
-        let tag = listed.unknown_tagged_fields.get(&UNLISTED_TAG).and_then(|bits| bits[..].try_into().ok());
-        let unlisted = tag.map_or(0, u64::from_be_bytes);
+        let unlisted = unlisted(&listed.unknown_tagged_fields);
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
         if listed.groups.is_empty() {
             return Ok((Groups::default(), unlisted));
@@ -151,9 +168,12 @@ impl Client {
         // Each of the two protocols has its own request, which finds only its own groups.
         let classic =
             self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
-        let modern = self
-            .call_once(there, &ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone()))
-            .await?;
+        let request = ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone());
+        let modern = match self.call_once(there, &request).await {
+            // Kafka 3 has only the classic protocol.
+            Err(Error::Unsupported(_)) => Default::default(),
+            outcome => outcome?,
+        };
         let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
         let request = OffsetFetchRequest::default().with_groups(ids.into_iter().map(everything).collect());
         let committed = self.call_once(there, &request).await?;
@@ -163,7 +183,7 @@ impl Client {
         let codes = codes.chain(modern.groups.iter().map(|it| (&it.group_id, it.error_code)));
         for (id, code) in codes.chain(committed.groups.iter().map(|it| (&it.group_id, it.error_code))) {
             match ResponseError::try_from_code(code) {
-                Some(GroupIdNotFound) => {}
+                Some(GroupIdNotFound | UnsupportedVersion) => {}
                 Some(GroupAuthorizationFailed | TopicAuthorizationFailed) => {
                     _ = forbidden.insert(id.to_string())
                 }
@@ -190,6 +210,8 @@ impl Client {
                     topic: topic.name.to_string(),
                     partition: it.partition_index,
                     committed: it.committed_offset,
+                    leader_epoch: it.committed_leader_epoch,
+                    note: it.metadata.as_deref().unwrap_or_default().to_owned(),
                     end: None,
                     lag: None,
                 })
@@ -236,16 +258,20 @@ impl Client {
         .await
     }
 
-    async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
+    pub async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
         self.call(Target::Any, &find_coordinator(group), found_coordinator).await.map(Target::Broker)
     }
+}
+
+pub(crate) fn unlisted(tagged: &BTreeMap<i32, Bytes>) -> u64 {
+    tagged.get(&UNLISTED_TAG).and_then(|bits| bits[..].try_into().ok()).map_or(0, u64::from_be_bytes)
 }
 
 fn find_coordinator(group: &str) -> FindCoordinatorRequest {
     FindCoordinatorRequest::default().with_coordinator_keys(vec![group_id(group).0])
 }
 
-fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
+pub(crate) fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
     let found = only(&response.coordinators)?;
     check(found.error_code, found.error_message.as_deref()).map(|()| found.node_id)
 }

@@ -5,14 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Offset, PartitionId};
+use shoal_base::{Account, Offset, PartitionId, ProducerEpoch};
 use shoal_metadata::Caller as User;
 
-use crate::{Assignor, Sender};
-
-/// The asker's own name for a question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
+use crate::{Assignor, Sender, Ticket};
 
 pub type Partitions = BTreeSet<PartitionId>;
 
@@ -44,6 +40,7 @@ pub enum Question {
     Beat(Beat),
 
     Commit(Caller, BTreeMap<PartitionId, Position>),
+    CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, Transaction),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
@@ -54,8 +51,17 @@ pub enum Question {
 impl Question {
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
-        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..))
+        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::CommitInTransaction(..))
     }
+}
+
+/// One whose coordinator has permitted the commit.
+#[derive(Clone, Copy, Debug)]
+pub struct Transaction {
+    pub producer: ProducerEpoch,
+    pub number: u64,
+    /// Whether the producer's other transactions have other epochs (KIP-890).
+    pub has_own_epoch: bool,
 }
 
 /// Who a client says it is. The default is an outsider, such as a tool.

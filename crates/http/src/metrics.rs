@@ -83,6 +83,9 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_partitions_short", "Taking writes, but short of a copy.", partitions.short);
     page.gauge("shoal_cluster_partitions_moving", "With a copy on its way to another broker.", partitions.moving);
     page.gauge("shoal_cluster_losses", "Alarms about lost records that no operator has acknowledged.", status.losses.open);
+    let store = status.object_store.as_ref();
+    page.gauge("shoal_cluster_object_store_failing", "Brokers that cannot use the object store of tiered topics.", store.map_or(0, |it| it.brokers_failing.len()));
+    page.gauge("shoal_cluster_bad_objects", "Objects that readers have found missing or corrupt.", store.map_or(0, |it| it.bad_objects.len()));
 }
 
 #[rustfmt::skip]
@@ -113,6 +116,14 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
     page.counter("shoal_refused_after_eviction_total", "Batches refused because they may have been retries of those.", sample.load.refused_after_eviction);
+    let transactions = &sample.load.transactions;
+    page.counter("shoal_transactions_committed_total", "Transactions that it has decided to commit, as their coordinator.", transactions.committed);
+    page.counter("shoal_transactions_aborted_total", "Those that their producer, or its successor, has had aborted.", transactions.aborted);
+    page.counter("shoal_transactions_timed_out_total", "Those that it has aborted because they were open too long.", transactions.timed_out);
+    page.gauge("shoal_transactions_open", "Open transactions that it coordinates.", transactions.open);
+    page.gauge("shoal_oldest_transaction_seconds", "For how long it has seen the oldest of them open, or 0.", transactions.longest_open.as_secs_f64());
+    page.gauge("shoal_transactional_ids", "Transactional ids that it coordinates.", transactions.ids);
+    page.gauge("shoal_transaction_state_bytes", "Its memory for those. New ids are refused past 256 MiB.", transactions.bytes);
 }
 
 #[rustfmt::skip]
@@ -124,6 +135,11 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_transferred_bytes_total", "Bytes of segments that replicas here have been sent whole, to catch up.", modes.bytes_transferred);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
     page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
+    page.counter("shoal_uploads_total", "Objects that it has uploaded and checked.", modes.uploads);
+    page.counter("shoal_uploaded_bytes_total", "Bytes of the records in those.", modes.bytes_uploaded);
+    page.gauge("shoal_not_uploaded_bytes", "What the tiered partitions that it leads have yet to upload.", modes.bytes_not_uploaded);
+    page.counter("shoal_downloaded_bytes_total", "Bytes of records that it has read from the object store.", modes.bytes_downloaded);
+    page.counter("shoal_object_store_failures_total", "Jobs that the object store has failed.", modes.object_store_failures);
 }
 
 #[rustfmt::skip]
@@ -147,10 +163,10 @@ fn throttling(page: &mut Page, throttling: &Throttling) {
 }
 
 #[derive(Default)]
-struct Page(String);
+pub struct Page(pub String);
 
 impl Page {
-    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
         self.family(name, "gauge", help);
         self.value(name, value);
     }
@@ -170,11 +186,11 @@ impl Page {
         self.value(format!("{name}_count"), waits.count());
     }
 
-    fn family(&mut self, name: &str, kind: &str, help: &str) {
+    pub fn family(&mut self, name: &str, kind: &str, help: &str) {
         _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}");
     }
 
-    fn value(&mut self, series: impl Display, value: impl Display) {
+    pub fn value(&mut self, series: impl Display, value: impl Display) {
         _ = writeln!(self.0, "{series} {value}");
     }
 }

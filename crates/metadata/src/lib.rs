@@ -21,12 +21,14 @@ mod health;
 mod image;
 mod log_disk;
 mod loss;
+mod mirror;
 mod packed;
 mod partition;
 mod partitions;
 mod quotas;
 mod record;
 mod request;
+mod tiers;
 mod topic;
 mod usage;
 mod waiting;
@@ -36,8 +38,8 @@ pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Ru
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{
-    ConfigKey, ConfigKind, Settings, TopicConfig, TopicDefault, check_keys_exist_in, tidy_config_name,
-    tidy_config_value,
+    ConfigKey, ConfigKind, Settings, TieringConfig, TopicConfig, TopicDefault, check_keys_exist_in,
+    tidy_config_name, tidy_config_value,
 };
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
@@ -51,6 +53,7 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
+pub use mirror::{MIRROR_TAG, Mirror, MirrorChange};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
@@ -60,5 +63,6 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
+pub use tiers::{BadObject, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers};
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{ElectionHistory, Partition, Partitions, TopicConfig};
+use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -27,6 +27,9 @@ pub struct Topic {
     /// Nobody chose its count of copies, and the cluster was too small for the default.
     #[serde(skip)]
     pub(crate) began_narrow: bool,
+    /// It stays after a promotion.
+    #[serde(skip)]
+    pub mirror: Option<Box<Mirror>>,
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.
@@ -58,11 +61,18 @@ impl Floor {
 impl Topic {
     /// The one topic that the brokers create themselves, to keep consumer groups in.
     pub const OF_GROUPS: &str = "__consumer_offsets";
+    /// Where the coordinators of transactions keep their state.
+    pub const OF_TRANSACTIONS: &str = "__transaction_state";
     /// Where the cluster has that many brokers.
     pub const DEFAULT_COPIES: usize = 3;
     pub const MOST_COPIES: usize = 16;
     pub const LONGEST_NAME: usize = 249;
     pub const MOST_PARTITIONS: u32 = 200_000;
+
+    /// Whether the brokers create it themselves, and only they write to it.
+    pub fn is_internal(name: &str) -> bool {
+        [Self::OF_GROUPS, Self::OF_TRANSACTIONS].contains(&name)
+    }
 
     pub fn is_legal_name(name: &str) -> bool {
         let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
@@ -71,7 +81,12 @@ impl Topic {
 
     /// Whether its partitions gain copies, up to the default, as the cluster grows.
     pub fn widens(&self) -> bool {
-        self.began_narrow || self.name == Self::OF_GROUPS
+        self.began_narrow || Self::is_internal(&self.name)
+    }
+
+    /// Whether only a mirror may write to it.
+    pub fn is_mirrored(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| !mirror.is_promoted)
     }
 
     pub fn floors_of(&self, index: u32) -> &[Floor] {

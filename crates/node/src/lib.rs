@@ -22,7 +22,8 @@ pub use control::{
 };
 pub use data::{DataInput, DataOutput, DataPlane};
 pub use scheduler::{
-    ClientLimits, Driver, Incoming, Lap, ParseJob, Parsed, Pressure, Scheduler, Socket, Tenant, line_of,
+    ClientLimits, Driver, FairQueue, Incoming, Key, Lap, ParseJob, Parsed, Pressure, Priority, Scheduler,
+    Socket, Tenant, TenantId, line_of,
 };
 pub use shoal_api::{
     ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Recompression, Request,
@@ -31,9 +32,10 @@ use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
-pub use shoal_replication::{LARGEST_FRAME, LinkId};
+pub use shoal_replication::{Inquiry, LARGEST_FRAME, LinkId};
 pub use shoal_status::{Load, Traffic};
 pub use shoal_storage as storage;
+pub use shoal_tier as tier;
 
 #[derive(Clone, Debug)]
 pub struct Config {

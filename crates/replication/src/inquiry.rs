@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{PartitionId, Sender};
+use shoal_base::{PartitionId, Sender, TransactionMessage};
 use shoal_storage::Fingerprint;
 
 use crate::context::Context;
@@ -19,12 +19,16 @@ pub struct Inquiries {
     loading: BTreeMap<PartitionId, (Sender, Question)>,
     questions: BTreeMap<Sender, Vec<(PartitionId, Question)>>,
     answers: BTreeMap<Sender, Vec<(PartitionId, Answer)>>,
+    pub of_transactions: BTreeMap<Sender, Vec<TransactionMessage>>,
 }
 
 impl Inquiries {
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         while let Some((to, questions)) = self.questions.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Ask(questions)));
+        }
+        while let Some((to, messages)) = self.of_transactions.pop_first() {
+            outputs.push(Output::Inquiry(to, Inquiry::OfTransactions(messages)));
         }
         while let Some((to, answers)) = self.answers.pop_first() {
             outputs.push(Output::Inquiry(to, Inquiry::Answer(answers)));

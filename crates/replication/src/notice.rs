@@ -38,12 +38,18 @@ pub enum Refusal {
     Overdue,
     #[error("this broker's disk is full, damaged or too slow")]
     DiskTrouble,
+    #[error("the object store cannot give these records")]
+    StoreTrouble,
     #[error("the batch does not follow its producer's last")]
     OutOfOrderSequence,
     #[error("the producer has a newer epoch")]
     StaleProducerEpoch,
+    #[error("the producer has a transaction open, and the batch is not transactional")]
+    OutsideTransaction,
     #[error("the producer's state was evicted, and the batch may have been stored before")]
     EvictedProducer,
+    #[error("the log does not end where a mirror's batches begin")]
+    EndsElsewhere,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +69,7 @@ pub enum Output {
     Send(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),
+    ObjectStore(shoal_tier::Job),
     Ask(Request),
     /// The link to this broker broke or went quiet.
     Suspect(BrokerId),

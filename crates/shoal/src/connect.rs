@@ -1,7 +1,7 @@
 //! The flags by which every command that is a client finds the cluster and gets in.
 
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_auth::Password;
 use shoal_client::{Client, Config, Error, Login, Mechanism, Security, check};
 use shoal_tls::Identity;
+use tokio::runtime::Builder;
 
 /// Only from the environment, since anyone on the machine can read a command line.
 const PASSWORD: &str = "SHOAL_PASSWORD";
@@ -58,50 +59,86 @@ pub struct Connect {
 impl Connect {
     /// Runs `work` once some broker has answered, so that a wrong address is reported at once.
     pub fn run(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        self.run_unchecked(async |client| {
-            let mut failure = None;
-            for address in &client.config().bootstrap {
-                match shoal_client::Connection::open(address, client.config()).await {
-                    Ok(_) => return work(client.clone()).await,
-                    Err(error) => _ = failure.get_or_insert((address, error)),
-                }
-            }
-            let (address, error) = failure.expect("there is a default address");
-            Err(match error {
-                Error::Disconnected(_) => anyhow!("{address} hung up; `shoal status` may say why"),
-                error => unreachable(address, error),
-            })
-        })
+        self.run_unchecked(async |client| once_reached(client, work).await)
+    }
+
+    /// The same, with the tasks that it spawns spread over the cores.
+    pub fn run_in_parallel(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        self.run_on(Builder::new_multi_thread(), async |client| once_reached(client, work).await)
     }
 
     pub fn run_unchecked(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        self.run_on(Builder::new_current_thread(), work)
+    }
+
+    fn run_on(self, mut runtime: Builder, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let config = Config { patience: PATIENCE, ..self.config()? };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(work(Client::new(config))).map_err(advise)
+        runtime.enable_all().build()?.block_on(work(Client::new(config))).map_err(advise)
     }
 
     pub fn config(&self) -> Result<Config> {
-        let identity = self.client_cert.as_deref().map(|certificate| {
-            Identity::read(certificate, self.client_key.as_deref().unwrap_or(certificate))
-        });
-        let tls = self.tls || self.tls_ca.is_some() || identity.is_some();
-        let identity = identity.transpose()?;
-        let tls = tls.then(|| shoal_tls::for_client(self.tls_ca.as_deref(), identity)).transpose()?;
-        let login = self.user.as_deref().map(|user| self.login(user, tls.is_some())).transpose()?;
-        Ok(Config {
-            security: Security { tls: tls.map(Arc::new), login },
-            ..Config::new(self.bootstrap.clone())
+        config_for(Peer {
+            bootstrap: &self.bootstrap,
+            tls: self.tls,
+            tls_ca: self.tls_ca.as_deref(),
+            client_cert: self.client_cert.as_deref(),
+            client_key: self.client_key.as_deref(),
+            user: self.user.as_deref(),
+            mechanism: self.mechanism,
+            password_variable: PASSWORD,
+            tls_flag: "--tls",
         })
     }
+}
 
-    fn login(&self, user: &str, encrypted: bool) -> Result<Login> {
-        ensure!(
-            encrypted || self.mechanism != Mechanism::Plain,
-            "PLAIN sends the password itself; add --tls"
-        );
-        let password =
-            env::var_os(PASSWORD).with_context(|| format!("set {PASSWORD} to the password of {user}"))?;
-        Ok(Login::new(self.mechanism, user, Password::new(password.as_encoded_bytes())))
+/// The flags for one cluster, under whatever names.
+pub struct Peer<'a> {
+    pub bootstrap: &'a [String],
+    pub tls: bool,
+    pub tls_ca: Option<&'a Path>,
+    pub client_cert: Option<&'a Path>,
+    pub client_key: Option<&'a Path>,
+    pub user: Option<&'a str>,
+    pub mechanism: Mechanism,
+    pub password_variable: &'a str,
+    pub tls_flag: &'a str,
+}
+
+pub fn config_for(peer: Peer<'_>) -> Result<Config> {
+    let Peer { mechanism, password_variable, tls_flag, .. } = peer;
+    let identity = peer
+        .client_cert
+        .map(|certificate| Identity::read(certificate, peer.client_key.unwrap_or(certificate)));
+    let tls = peer.tls || peer.tls_ca.is_some() || identity.is_some();
+    let identity = identity.transpose()?;
+    let login = peer.user.map(|user| {
+        ensure!(tls || mechanism != Mechanism::Plain, "PLAIN sends the password itself; add {tls_flag}");
+        let password = env::var_os(password_variable)
+            .with_context(|| format!("set {password_variable} to the password of {user}"))?;
+        Ok(Login::new(mechanism, user, Password::new(password.as_encoded_bytes())))
+    });
+    let tls = tls.then(|| shoal_tls::for_client(peer.tls_ca, identity)).transpose()?;
+    let security = Security { tls: tls.map(Arc::new), login: login.transpose()? };
+    Ok(Config { security, ..Config::new(peer.bootstrap.to_vec()) })
+}
+
+/// If no address answers, gives the first and its failure.
+pub async fn reach(config: &Config) -> Result<(), (&str, Error)> {
+    let mut failure = None;
+    for address in &config.bootstrap {
+        match shoal_client::Connection::open(address, config).await {
+            Ok(_) => return Ok(()),
+            Err(error) => _ = failure.get_or_insert((address.as_str(), error)),
+        }
+    }
+    Err(failure.expect("there is an address"))
+}
+
+async fn once_reached(client: Client, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+    match reach(client.config()).await {
+        Ok(()) => work(client.clone()).await,
+        Err((address, Error::Disconnected(_))) => bail!("{address} hung up; `shoal status` may say why"),
+        Err((address, error)) => Err(unreachable(address, error)),
     }
 }
 
@@ -169,7 +206,7 @@ pub async fn find_whole_topic(
     }
 }
 
-fn mechanism(name: &str) -> Result<Mechanism> {
+pub fn mechanism(name: &str) -> Result<Mechanism> {
     let named = |mechanism: &Mechanism| mechanism.name().eq_ignore_ascii_case(name);
     Mechanism::ALL.into_iter().find(named).context("use SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")
 }

@@ -63,6 +63,20 @@ pub struct Load {
     /// What long requests and strangers have lately taken of the data thread in one second, if peers could notice that.
     pub kept_busy: Option<Duration>,
     pub throttling: Throttling,
+    pub transactions: TransactionTally,
+}
+
+/// Of the transactions that a broker coordinates. The first three count its decisions since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionTally {
+    pub committed: u64,
+    pub aborted: u64,
+    pub timed_out: u64,
+    pub open: usize,
+    /// As far as this coordinator has seen.
+    pub longest_open: Duration,
+    pub ids: usize,
+    pub bytes: usize,
 }
 
 /// A tenant that has lately taken much of the data thread. Its name is not for pages that need no login.
@@ -139,6 +153,12 @@ pub struct Modes {
     pub bytes_transferred: u64,
     /// Reads of records that had left memory.
     pub cold_reads: u64,
+    /// Of tiered topics.
+    pub uploads: u64,
+    pub bytes_uploaded: u64,
+    pub bytes_not_uploaded: u64,
+    pub bytes_downloaded: u64,
+    pub object_store_failures: u64,
 }
 
 impl Sample {

@@ -35,9 +35,11 @@ mod tasks;
 mod trace;
 mod world;
 
+pub use chaos::has_transactions;
+pub use check::Cleanup;
 pub use clients::{
-    Bookmark, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
-    Subscriber, TopicPartition, Trouble, Way,
+    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Junk, Lost, Member, NewTopic,
+    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
@@ -48,5 +50,5 @@ pub use tasks::{Sim, Task};
 pub use trace::traced;
 pub use world::{
     Backup, BadLink, Cut, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation,
-    Weather,
+    StoreWeather, Weather,
 };

@@ -1,10 +1,11 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod congestion;
+mod copies;
+mod describe_producers;
 mod fetch;
 mod gaps;
 mod given_up;
-mod init_producer_id;
 mod leadership;
 mod list_offsets;
 mod offset_for_leader_epoch;
@@ -13,12 +14,12 @@ mod produce;
 mod recompression;
 mod throttling;
 mod timestamps;
+mod transactions;
 
 pub(crate) use fetch::Fetches;
 pub use gaps::GAP_MESSAGE;
 pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
-pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
@@ -26,6 +27,7 @@ pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;
 pub(crate) use throttling::ProduceQuota;
+pub(crate) use transactions::{Markers, Participant};
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

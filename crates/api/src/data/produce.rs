@@ -6,18 +6,23 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now, PartitionId, Sequence, prefetch_value};
+use shoal_base::{
+    About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value,
+};
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
-use shoal_metadata::Operation;
+use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Refusal, Replicas, Waiter, Written};
+use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
+use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
+use super::transactions::Permits;
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -32,12 +37,14 @@ const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
+const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 /// Of a batch. The processor streams the rest of a longer one by itself.
 const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Produce {
+    transactional_id: Option<Box<str>>,
     acks: i16,
     timeout: Duration,
     /// Of the whole request, which is what a quota counts.
@@ -63,6 +70,7 @@ struct Entry {
 
 enum Stage {
     Checked(Validated),
+    Copied(Copied),
     Appended { broker_time: bool, records: u32, first_record: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
@@ -74,8 +82,12 @@ impl Produce {
         if header.version < 3 {
             return Err(header.unsupported());
         }
-        let (_transaction, acks, timeout_ms) = (body.string()?, body.i16()?, body.i32()?);
+        let (transactional_id, acks, timeout_ms) = (body.string()?, body.i16()?, body.i32()?);
+        if transactional_id.is_some_and(|id| id.len() > longest_field) {
+            return Err(Malformed::LongField { limit: longest_field });
+        }
         let mut request = Box::new(Self {
+            transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             bytes: frame.len(),
@@ -84,6 +96,7 @@ impl Produce {
             entries: SmallVec::new(),
         });
         let mut allowance = Allowance { bytes: MOST_INFLATED, is_overdue };
+        let mut copies_left = Mirror::MOST_BATCHES;
         for _ in 0..body.array()? {
             let topic = match header.version {
                 13.. => TopicKey::Id(body.uuid()?),
@@ -99,10 +112,13 @@ impl Produce {
                     return Err(Malformed::Undecodable("it names too many partitions".into()));
                 }
                 let (index, records) = (body.i32()?, body.bytes()?.unwrap_or_default());
-                body.skip_tags()?;
-                let stage = check(records, acks, header.version, &mut allowance);
-                let sequence = stage.as_ref().ok().and_then(|it| it.batch.header().sequence());
-                let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
+                let stage = match body.tagged_field(MIRROR_TAG)? {
+                    Some(tag) => Copied::read(tag, records, &mut copies_left).map(Stage::Copied),
+                    None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
+                };
+                let stage = stage.unwrap_or_else(Stage::Failed);
+                let sequence =
+                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -163,7 +179,23 @@ impl Handler for Produce {
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to, &mut api.connections, waiter) {
+            let connections = &mut api.connections;
+            let taken = if matches!(entry.stage, Stage::Copied(_)) {
+                entry.append_copies(now, replicas, &to, waiter)
+            } else {
+                entry.prepare(now, replicas, &to, connections).and_then(|batch| {
+                    let Some(producer) = batch.header().transactional_producer() else {
+                        return entry.append(now, replicas, &to, connections, batch, waiter);
+                    };
+                    let name = self.transactional_id.as_deref();
+                    let permits = &mut api.participant.permits;
+                    let admitted =
+                        entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
+                    admitted
+                        .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+                })
+            };
+            match taken {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -186,14 +218,14 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn expect(&self, replicas: &Replicas) {
+    fn expect<'a>(&self, replicas: &'a Replicas, producers: &mut Vec<(&'a Log, i64)>) {
         for entry in self.entries.iter().take(self.entries.inline_size()) {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
             if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence)
             {
-                log.expect_producer(sequence.producer);
+                producers.push((log, sequence.producer));
             }
         }
     }
@@ -229,14 +261,14 @@ impl Entry {
         batch.len()
     }
 
-    fn append(
+    /// Gives up its batch, if the topic takes it from this client.
+    fn prepare(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &Replicas,
         to: &Responder,
         connections: &mut Connections,
-        waiter: Waiter,
-    ) -> Result<(), Failure> {
+    ) -> Result<NewBatch, Failure> {
         to.rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
@@ -252,6 +284,7 @@ impl Entry {
                 _ => unreachable!("an entry is appended once"),
             };
         topics::refuse_internal(topic)?;
+        topics::refuse_mirrored(topic)?;
         let is_too_large = self.has_outgrown || batch.len() > topic.config.max_batch_bytes;
         self.id = (!is_too_large).then_some(id);
         let fitness = if is_too_large {
@@ -274,12 +307,62 @@ impl Entry {
         fitness?;
         let records = batch.header().record_count() as u32;
         self.stage = Stage::Appended { broker_time, records, first_record };
+        if let Some(sequence) = self.sequence
+            && !to.rights.is_unbound()
+            && !connections.producer_owner(to.connection).may_use(sequence.producer)
+        {
+            return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
+        }
+        Ok(batch)
+    }
+
+    fn append_copies(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
+        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index)?;
+        let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
+        let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
+        self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
+        Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
+    }
+
+    /// For a transactional batch. See [`Permits::admit`].
+    fn admit(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        permits: &mut Permits,
+        (name, producer): (Option<&str>, ProducerEpoch),
+        write: (Waiter, NewBatch),
+    ) -> Result<Option<NewBatch>, Failure> {
+        if replicas.image().version < Version::SECOND {
+            return Err(Failure::new(ErrorCode::InvalidRecord, TOO_OLD));
+        }
+        let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
+        to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
+        let about =
+            || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
+        permits.admit(now, (self.id.expect("it has been prepared"), producer), about, write, replicas)
+    }
+
+    fn append(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        to: &Responder,
+        connections: &mut Connections,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
+        let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
+            unreachable!("it has been prepared")
+        };
         if let Some(sequence) = self.sequence {
-            if !to.rights.is_unbound()
-                && !connections.producer_owner(to.connection).may_use(sequence.producer)
-            {
-                return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
-            }
             if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
                 return Ok(replicas.append_first(now, id, batch, waiter)?);
             }
@@ -310,15 +393,31 @@ struct Waiting {
     since: Moment,
 }
 
+fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
+    (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES)
+}
+
 impl Api {
+    /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
+    pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
+        let waiting = notices.filter_map(|notice| match *notice {
+            Notice::Written(waiter, _) => self.produces.waiting.get(place_of(waiter).0),
+            _ => None,
+        });
+        for Waiting { to, request, .. } in waiting {
+            prefetch_value(&**request);
+            self.connections.prefetch(to.connection);
+        }
+    }
+
     pub(crate) fn handle_written(
         &mut self,
         now: Now,
-        Waiter(waiter): Waiter,
+        waiter: Waiter,
         outcome: Result<Written, Refusal>,
         replicas: &Replicas,
     ) {
-        let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
+        let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
@@ -344,6 +443,11 @@ impl Api {
                     let traffic = self.meter.at(now.unix_ms);
                     traffic.records_in += u64::from(records);
                     traffic.bytes_in += u64::from(*bytes);
+                    if let Some(id) = *id {
+                        let of_topic = self.connections.by_topic.of(id.topic, replicas.image());
+                        of_topic.records_in += u64::from(records);
+                        of_topic.bytes_in += u64::from(*bytes);
+                    }
                 }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
@@ -354,12 +458,50 @@ impl Api {
                 _ => refusal.into(),
             }),
         };
+        self.count_outcome(now, key, outcome.is_ok(), replicas);
+    }
+
+    /// The batch's transaction may begin in its partition.
+    pub(super) fn append_parked(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        batch: NewBatch,
+        replicas: &mut Replicas,
+    ) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &self.produces.waiting[key];
+        if let Err(failure) =
+            request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter)
+        {
+            self.refuse_parked(now, waiter, failure, replicas);
+        }
+    }
+
+    pub(super) fn refuse_parked(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        mut failure: Failure,
+        replicas: &Replicas,
+    ) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &mut self.produces.waiting[key];
+        if failure.code == ErrorCode::TransactionAbortable && to.header.version < 11 {
+            failure.code = ErrorCode::InvalidTxnState;
+        }
+        request.entries[position].stage = Stage::Failed(failure);
+        self.count_outcome(now, key, false, replicas);
+    }
+
+    fn count_outcome(&mut self, now: Now, key: usize, is_written: bool, replicas: &Replicas) {
+        let waiting = &mut self.produces.waiting[key];
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
             let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
             self.meter.note_wait(now.unix_ms, now.at - since);
             // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
-            if outcome.is_ok() && since < now.at {
+            if is_written && since < now.at {
                 self.pace.note_wait(now.at - since);
             }
             request.answer(to, now, replicas, self);

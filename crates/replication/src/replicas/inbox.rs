@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Sender};
+use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use super::Replicas;
@@ -87,6 +88,9 @@ impl Replicas {
             Inquiry::Ask(questions) => questions
                 .into_iter()
                 .for_each(|(id, it)| self.inquiries.answer(cx, &self.roles, from, id, it)),
+            Inquiry::OfTransactions(messages) => {
+                self.transaction_messages.extend(messages.into_iter().map(|it| (from.id, it)))
+            }
             Inquiry::Answer(answers) => {
                 answers.into_iter().for_each(|(id, it)| self.strays.remove_on(cx, id, it))
             }
@@ -200,21 +204,21 @@ impl Replicas {
                 Message::Transfer(session, number, said) => {
                     self.catch_up.handle_transfer(cx, &mut self.roles, from, session, number, said)
                 }
+                Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }
         Ok(batch_bytes)
     }
 
-    /// Looking up a producer misses the cache three times, which is most of what a small batch costs a follower.
+    /// Looking up a producer misses the cache twice, which is most of what a small batch costs a follower.
     /// In a tight loop the processor overlaps those misses.
     fn take_appends(&mut self, from: BrokerId) -> Result<(), BadFrame> {
         let mut appends = std::mem::take(&mut self.appends);
         let with_log = |it: &Append| {
             Some((self.cx.store.log(it.session.partition)?, it.batch.header().sequence()?.producer))
         };
-        let ahead: SmallVec<[_; LOOK_AHEAD]> = appends.iter().filter_map(with_log).collect();
-        ahead.into_iter().for_each(|(log, producer)| log.expect_producer(producer));
+        Log::expect_producers(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends.iter().filter_map(with_log)));
 
         for Append { session, high_watermark, is_point, batch } in appends.drain(..) {
             let end = batch.header().end_offset();

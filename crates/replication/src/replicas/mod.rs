@@ -1,7 +1,7 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 //!
-//! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here only pass
-//! each input to its part.
+//! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here pass
+//! each input to its part, and `metadata.rs` gives each partition its role.
 
 mod barrier;
 mod confirming;
@@ -13,8 +13,12 @@ pub mod read;
 mod reports;
 mod review;
 pub mod serve;
+mod tiering;
+mod transactions;
 
-use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, earliest, mark};
+use std::collections::VecDeque;
+
+use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, TransactionMessage, earliest, mark};
 use shoal_storage::{Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::CatchUp;
@@ -47,6 +51,8 @@ pub struct Replicas {
     verifications: Verifications,
     strays: Strays,
     inquiries: Inquiries,
+    /// Those that have come, with their senders.
+    transaction_messages: VecDeque<(BrokerId, TransactionMessage)>,
     contact: Contact,
     comparison: Comparison,
     deletion_reporter: DeletionReporter,
@@ -78,6 +84,7 @@ impl Replicas {
             verifications: Verifications::default(),
             strays: Strays::default(),
             inquiries: Inquiries::default(),
+            transaction_messages: VecDeque::new(),
             contact: Contact::default(),
             comparison: Comparison::default(),
             deletion_reporter: DeletionReporter::default(),
@@ -99,6 +106,7 @@ impl Replicas {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
             self.cx.barrier.handle_new_controller(now.at);
+            self.cx.tiering.handle_controller(controller);
         }
     }
 
@@ -170,6 +178,7 @@ impl Replicas {
         self.catch_up.feed_laggards(&mut self.cx, &mut self.roles, outputs);
         self.stop_leading_if_reverted();
         self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
+        self.poll_tiering(outputs);
         self.cx.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
@@ -184,13 +193,15 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        let unread_notices =
+            (!self.cx.notices.is_empty() || !self.transaction_messages.is_empty()).then_some(self.cx.now.at);
         earliest([
             unread_notices,
             self.review_at,
             self.cx.barrier.deadline(),
             self.catch_up.due,
             self.comparison.deadline(),
+            self.cx.tiering.deadline(),
             self.cx.store.deadline(),
         ])
     }

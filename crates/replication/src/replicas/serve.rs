@@ -1,6 +1,6 @@
 //! What clients can ask of the partitions that this broker leads.
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::Log;
 
@@ -70,6 +70,37 @@ impl Replicas {
         leader.append_replacement(cx, batch, waiter)
     }
 
+    /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
+    pub fn append_marker(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        marker: Marker,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.append_marker(cx, marker, waiter)
+    }
+
+    /// On `Ok`, one [`Notice::Written`] follows, which says whether all that the log holds now has been acknowledged.
+    pub fn await_log_end(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.await_log_end(cx, waiter)
+    }
+
+    /// As [`Self::append`], for at least one batch of a mirror's. They keep their offsets, and the log must end at `log_end`.
+    pub fn append_copies(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        log_end: Offset,
+        batches: Vec<NewBatch>,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.append_copies(cx, log_end, batches, waiter)
+    }
+
     fn leader_for(
         &mut self,
         now: Now,
@@ -77,7 +108,7 @@ impl Replicas {
         batch: &NewBatch,
     ) -> Result<(&mut Leader, &mut Context), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        cx.may_take(batch)?;
+        cx.may_take(batch.len())?;
         Ok((leader, cx))
     }
 
@@ -105,7 +136,7 @@ impl Replicas {
         let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
         let is_settled =
             || leader.predecessors_serve_until(&self.cx) <= now.at && leader.is_start_settled(&self.cx);
-        Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
+        Some(self.cx.log(id).kept_from()).filter(|&start| start == 0 || is_settled())
     }
 
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.
@@ -143,6 +174,11 @@ impl Replicas {
     /// other brokers know the new leaders already.
     pub fn may_be_replaced(&self) -> bool {
         self.contact.peers_just_fell_silent
+    }
+
+    /// Those that [`Self::next_notice`] is about to give.
+    pub fn coming_notices(&self) -> impl Iterator<Item = &Notice> {
+        self.cx.notices.iter()
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {

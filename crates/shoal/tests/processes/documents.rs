@@ -1,4 +1,4 @@
-//! The commands that the README and the runbook show are run, in order, as they are written.
+//! The commands that the README and the guides show are run, in order, as they are written.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,6 +6,7 @@ use std::process::Command;
 
 use shoal_local_cluster::private_address;
 
+use crate::foreign;
 use crate::harness::{Expect, Folder, SHOAL};
 
 pub fn repository() -> PathBuf {
@@ -45,9 +46,42 @@ fn network(which: u32) -> String {
 #[test]
 fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
     let folder = Folder::new();
-    let commands = commands_in("docs/operations.md").replace("10.0.0.", &network(0));
+    let commands = ["operations", "monitoring", "runbook"]
+        .map(|page| commands_in(&format!("docs/{page}.md")))
+        .concat()
+        .replace("10.0.0.", &network(0));
     let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
     folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
+}
+
+#[test]
+fn a_cluster_of_the_last_release_is_upgraded_as_the_guide_says() {
+    let folder = Folder::new();
+    let first_cluster = commands_in("docs/operations.md");
+    let (first_cluster, _) = first_cluster.split_once("shoal consume orders\n").unwrap();
+    let commands =
+        (first_cluster.to_owned() + &commands_in("docs/upgrading.md")).replace("10.0.0.", &network(3));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
+    let mut bash = bash(&folder);
+    bash.arg(script).env("ROOT", folder.join("")).env("INSTALLED", foreign::last_release());
+    folder.start("upgrade", &mut bash).succeeds();
+}
+
+#[test]
+fn the_start_leads_to_a_secured_cluster_of_three() {
+    let folder = Folder::new();
+    let commands = commands_in("docs/start.md").replace("127.0.0.", &network(2));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/installed.sh"));
+    folder.start("start", bash(&folder).arg(script)).succeeds();
+}
+
+#[test]
+fn the_guide_to_tiered_storage_works() {
+    let (folder, commands) = (Folder::new(), commands_in("docs/tiered-storage.md"));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/clone.sh"));
+    folder
+        .start("guide", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", private_address(3).to_string()))
+        .succeeds();
 }
 
 #[test]

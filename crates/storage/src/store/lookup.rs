@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use shoal_base::{Batch, Batches, Moment, Offset, PartitionId};
+use shoal_base::{Batch, Batches, Marker, Moment, Offset, PartitionId};
+use shoal_records::marker_batch;
 
 use super::{Notice, Store};
-use crate::log::Log;
+use crate::log::{AbortedBatches, Log};
 use crate::reads::{Findings, Load, Reader, Want};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +45,7 @@ pub enum Pick {
 }
 
 impl Pick {
-    fn time_and_bytes(self) -> (Option<i64>, usize) {
+    pub fn time_and_bytes(self) -> (Option<i64>, usize) {
         match self {
             Self::Bytes(most) => (None, most),
             Self::AsLateAs(time) => (Some(time), 0),
@@ -65,7 +66,32 @@ impl Span {
         self.pieces.into_iter().flat_map(Batches::split)
     }
 
-    fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {
+    /// From its first batch's first offset to its last one's end.
+    pub fn offsets(&self) -> Range<Offset> {
+        let ends = self.pieces.first().zip(self.pieces.last());
+        ends.map_or(0..0, |(first, last)| first.first().base_offset()..last.end_offset())
+    }
+
+    /// If the last batch goes, an abort marker takes its place and brings the reader to its end. Librdkafka would take a
+    /// batch without records for one that is too large to fetch.
+    pub fn hide_aborted(&mut self, aborted: &AbortedBatches) {
+        if aborted.is_empty() {
+            return;
+        }
+        let mut last = None;
+        for piece in std::mem::take(&mut self.pieces) {
+            last = piece.hide(|header| aborted.contains(header), &mut self.pieces);
+        }
+        if let Some(last) = last.as_ref().map(Batch::header) {
+            let producer = last.transactional_producer().expect("it was aborted");
+            let marker = Marker { producer, number: 0, commits: false, coordinator_epoch: -1 };
+            let stand_in = marker_batch(marker, last.max_timestamp());
+            self.pieces.push(stand_in.place(last.end_offset() - 1, last.leader_epoch()).into());
+        }
+    }
+
+    /// Each piece ends after the start of `offsets`. For a time, each is one batch, or the first is the one.
+    pub fn of(pieces: impl Iterator<Item = Batches>, offsets: Range<Offset>, pick: Pick) -> Self {
         let (mut span, (time, mut room)) = (Self::default(), pick.time_and_bytes());
         for piece in pieces.skip_while(|piece| Some(piece.first().max_timestamp()) < time) {
             let piece = piece.ending_after(offsets.start);
@@ -105,7 +131,12 @@ impl Store {
             }
             from = chunk.until;
         }
-        Lookup::Found(Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick))
+        Lookup::Found(match query.pick {
+            Pick::Bytes(_) => Span::of(log.tail.runs(from..before), from..before, query.pick),
+            Pick::AsLateAs(_) => {
+                Span::of(log.tail.ending_after(from).map(Batches::from), from..before, query.pick)
+            }
+        })
     }
 
     /// Loads what a look-up is about to need, unless the disk has enough to do. Returns whether that is loaded or on its way.

@@ -91,6 +91,7 @@ impl Store {
             further_damage,
             provenances,
             unerased_since_ms,
+            transactions,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -135,6 +136,9 @@ impl Store {
             let change = Change::Provenance(provenance.into());
             store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
         }
+        for (id, transactions) in transactions {
+            store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
         let has_lost_wal = was_used && Replay::is_missing_from(&disk.list()?);
@@ -155,7 +159,7 @@ impl Store {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
-                if let Change::Adopt(transferred) = change {
+                if let Change::Adopt(transferred) | Change::AdoptWith(transferred, _) = change {
                     adopted.extend_from_slice(&transferred.segments);
                     let numbers = transferred.segments.iter().map(|segment| segment.file.number);
                     store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);

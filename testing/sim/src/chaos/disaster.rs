@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_metadata::Request;
 use tracing::info;
 
 use super::load::Crowd;
@@ -69,7 +70,8 @@ pub async fn strand_a_copy(sim: &Sim) {
 }
 
 async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool) {
-    let config = keeping_all(&[("segment.bytes", &dice.scale(1024, 8192).to_string())]);
+    let mut config = keeping_all(&[("segment.bytes", &dice.scale(1024, 8192).to_string())]);
+    config.extend(super::tiers::config_of_new_topic(sim));
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");
@@ -99,6 +101,7 @@ impl Disaster<'_> {
         let sim = self.sim;
         let (crowd, mut old_disks) = self.write_and_back_up().await;
         sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.brokers().into_iter().for_each(|broker| sim.lose_requests(broker, |_| false));
         crowd.disperse(sim);
         let mut survivors = Survivors::of(sim, &self.partitions);
         let is_restored = matches!(self.kind, Kind::CopiedLogs | Kind::LongOutdatedLogs);
@@ -133,6 +136,12 @@ impl Disaster<'_> {
         }
         sim.heal();
         sim.force_leaders_and_settle().await;
+        if self.topic.config.iter().any(|(name, _)| *name == "remote.storage.enable") {
+            for partition in &self.partitions {
+                sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
+            }
+            sim.sleep(secs(6)).await;
+        }
 
         let knows_what_is_blank = matches!(
             self.kind,
@@ -151,12 +160,22 @@ impl Disaster<'_> {
         let mut old_disks = back_up();
         self.partitions = sim.create_topic(&self.topic).await;
         self.partitions.iter().for_each(|partition| crowd.gather_at(sim, partition, ms(50)));
-        sim.sleep(self.dice.span(ms(100), secs(1))).await;
+        // So that records have left the disks, before the backups and after them.
+        let time_to_trim =
+            || if sim.image().tiers.store.is_some() { sim.dice().up_to(secs(6)) } else { ms(0) };
+        sim.sleep(self.dice.span(ms(100), secs(1)) + time_to_trim()).await;
         if !self.forgets_topic && self.dice.chance(0.6) {
             old_disks = back_up();
         }
         if self.kind == Kind::LongOutdatedLogs {
             sim.sleep(TIME_TO_OUTDATE).await;
+        }
+        // Uploads that are never recorded then hold records that are about to be lost.
+        if sim.image().tiers.store.is_some() && self.dice.chance(0.6) {
+            sim.brokers()
+                .into_iter()
+                .for_each(|it| sim.lose_requests(it, |it| matches!(it, Request::Tiering(_))));
+            sim.sleep(secs(3)).await;
         }
         // It may miss writes, or that its replica is removed.
         if self.dice.chance(0.5) {
@@ -166,7 +185,7 @@ impl Disaster<'_> {
             let replicas = self.dice.several(self.topic.copies as usize, sim.brokers());
             _ = sim.reassign(&self.partitions[0], Some(&replicas)).await;
         }
-        sim.sleep(self.dice.span(ms(100), secs(2))).await;
+        sim.sleep(self.dice.span(ms(100), secs(2)) + time_to_trim()).await;
         if self.dice.chance(0.5) {
             crowd.disperse(sim);
             sim.sleep(secs(2)).await;

@@ -294,6 +294,9 @@ impl Session {
                 part,
                 &mut poll.terms.budget,
             );
+            if let Some(id) = self.cursors[part.cursor].id.filter(|_| part.has_records()) {
+                cx.by_topic.of(id.topic, cx.replicas.image()).bytes_out += part.bytes as u64;
+            }
         }
         self.trickled_at =
             (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now.at);
@@ -397,7 +400,8 @@ impl Session {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
             // No records below a high watermark means that compaction took them, and some clients then skip ahead.
-            let is_put_off = cursor.is_put_off(part) && (!is_filled_by_others || part.expecting.is_some());
+            let is_put_off = cursor.is_put_off(part, poll.terms.isolation)
+                && (!is_filled_by_others || part.expecting.is_some());
             let spoke = part.is_answered()
                 || !part.batches.is_empty() && (part.has_records() || !poll.wants_only_records);
             if only_throttles || is_put_off && poll.incremental && !spoke {

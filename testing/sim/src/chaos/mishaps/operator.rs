@@ -59,6 +59,7 @@ impl Blow {
         let topic = draw_topic(&mut self.dice, name, self.min_copies);
         let (guests, partitions) = (Rc::<Crowd>::default(), self.sim.create_topic(&topic).await);
         partitions.iter().for_each(|partition| guests.gather_at(&self.sim, partition, ms(100)));
+        guests.tier(&self.sim, &topic.name);
         meanwhile(self, &partitions[0]).await;
         self.sim.delete_topic(&topic.name).await;
         self.sim.sleep(ms(200)).await;
@@ -172,7 +173,7 @@ impl Blow {
 
     /// One broker may be put back to the old binary for one run, just before or after the raise.
     pub(super) async fn upgrade(&mut self) {
-        let (sim, old) = (&self.sim.clone(), Versions::SUPPORTED);
+        let (sim, old) = (&self.sim.clone(), self.sim.world().setup.versions);
         let new = Versions { newest: Version(old.newest.0 + 1), ..old };
         let restart_as = |broker, versions| {
             sim.crash(broker);
