@@ -915,8 +915,14 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | Not yet checked. It is weaker by that case, in which the leader came at the price of a silent loss. |
-| The seeds' disaster of copied logs | Every acknowledged record that is no longer served now needs an alarm. Before, only one that a disk still knew to be committed did. | Not yet checked. It only adds a demand. |
+| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | **Weaker** by that case, as promise 5 requires: the leader came at the price of a silent loss. The excuse needs both the metadata's word and a fault of the run on that disk. (An independent check, by reading.) |
+| The seeds' disaster of copied logs | Every acknowledged record that is no longer served now needs an alarm. Before, only one that a disk still knew to be committed did. | Stricter. (An independent check, by reading.) |
+
+## Mirrored topics
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' audit of a promoted topic | It read every replica's disk, and seed 386 failed on a follower whose segment the run had rotted and nobody had read. It now skips disks that the run has rotted, and also reads the whole log through Fetch. That reading may end before batches that compaction has emptied. | The test was wrong, since damage is found only by reading. The excuse is tied to the run's own fault, and the reading is a new demand. A rotted disk's other records go unchecked. (An independent check, by reading.) |
 
 ## What we learnt
 

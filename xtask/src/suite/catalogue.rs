@@ -66,21 +66,26 @@ pub fn as_root(tests: fn() -> Result<Vec<Test>>) -> Result<Vec<Test>> {
     Ok(Vec::new())
 }
 
-/// With a short audit.
+/// With two short audits.
 pub fn cases_of_every_run() -> Result<Vec<Test>> {
     let mut tests = cases("target/debug/shoal", "--every-run --known-failures")?;
-    let command = audit("--shoal target/debug/shoal --short --seconds 75 --seed 1 --flood 2000")?;
-    tests.push(Test { name: "audit".into(), command, proof: " held" });
+    for (name, flags) in [
+        ("audit", "--seconds 75 --flood 2000"),
+        ("audit-of-features", "--seconds 45 --flood 500 --rate 20 --brokers 3 --transactions --tiering"),
+    ] {
+        let command = audit(name, &format!("--shoal target/debug/shoal --short --seed 1 {flags}"))?;
+        tests.push(Test { name: name.into(), command, proof: " held" });
+    }
     Ok(tests)
 }
 
-/// Its record replaces that of the last audit.
-pub fn audit(flags: &str) -> Result<Command> {
-    let record = root().join("target/audit");
+/// Its record, in `target`, replaces that of the last audit of this name.
+pub fn audit(name: &str, flags: &str) -> Result<Command> {
+    let record = root().join("target").join(name);
     if record.exists() {
         fs::remove_dir_all(record)?;
     }
-    Ok(python(&format!("lab/audit/local.py --out target/audit {flags}")))
+    Ok(python(&format!("lab/audit/local.py --out target/{name} {flags}")))
 }
 
 pub fn every_case() -> Result<Vec<Test>> {
