@@ -40,7 +40,8 @@ pub fn long() -> Result<()> {
     all([
         catalogue::every_case().and_then(|cases| run_tests(cases, &[Clock::Real], &[])),
         fresh::fresh(&[]),
-        catalogue::audit("audit", "--transactions --tiering --upgrade-from target/last-release/shoal").and_then(|mut audit| run(&mut audit)),
+        catalogue::audit("audit", "--transactions --tiering --upgrade-from target/last-release/shoal")
+            .and_then(|mut audit| run(&mut audit)),
         run(&mut catalogue::python("lab/storm/storm target/release/shoal --minutes 30")),
         crate::old_clusters(),
         plant::plant(&[]),
