@@ -9,8 +9,13 @@ use std::{env, fs};
 use anyhow::{Context, Result, bail};
 
 /// These have no flag, since anyone on the machine can read a command line.
-const SECRETS: [&str; 5] =
-    ["SHOAL_CLUSTER_SECRET", "SHOAL_ACCEPTED_SECRET", "SHOAL_ADMIN_PASSWORD", "SHOAL_PASSWORD", "SHOAL_FROM_PASSWORD"];
+const SECRETS: [&str; 5] = [
+    "SHOAL_CLUSTER_SECRET",
+    "SHOAL_ACCEPTED_SECRET",
+    "SHOAL_ADMIN_PASSWORD",
+    "SHOAL_PASSWORD",
+    "SHOAL_FROM_PASSWORD",
+];
 
 /// How the variables begin that libraries read, for object stores and for the system's authorities.
 const OF_LIBRARIES: [&str; 4] = ["AWS_", "GOOGLE_", "AZURE_", "SSL_CERT_"];
@@ -61,7 +66,9 @@ fn parse<'a>(text: &'a str, known: &BTreeSet<&str>) -> Result<Vec<(&'a str, &'a 
     let setting = |(number, line): (u32, &'a str)| {
         let sides = line.split_once('=').map(|(name, value)| (name.trim(), value.trim()));
         let is_a_librarys = |name: &str| OF_LIBRARIES.iter().any(|start| name.starts_with(start));
-        match sides.filter(|(name, _)| (name.starts_with("SHOAL_") || is_a_librarys(name)) && !line.contains('\0')) {
+        match sides
+            .filter(|(name, _)| (name.starts_with("SHOAL_") || is_a_librarys(name)) && !line.contains('\0'))
+        {
             Some((name, value)) if known.contains(name) || is_a_librarys(name) => Ok((name, unquoted(value))),
             Some((name, _)) => {
                 bail!("line {number}: there is no setting {name}; `shoal broker --help` names them")

@@ -198,7 +198,15 @@ fn brokers(status: &Status) -> Table {
             broker.cause.as_deref(),
         ];
         let notes = Vec::from_iter(notes.into_iter().flatten()).join(", ");
-        table.styled_row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
+        table.styled_row(&[
+            id,
+            rack,
+            &coloured(*state),
+            address,
+            &number(*leaders),
+            &number(*copies),
+            &notes,
+        ]);
     }
     table
 }
