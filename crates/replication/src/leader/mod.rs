@@ -225,12 +225,11 @@ impl Leader {
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
-        let log_end = cx.log(self.id).end();
-        if let Some(follower) = self.follower(from).filter(|it| it.was_sent(session, end))
+        if let Some(follower) = self.followers.get_mut(from).filter(|it| it.was_sent(session, end))
             && follower.durability.records.synced <= Some(end)
         {
             let is_first = follower.durability.records.synced.is_none();
-            follower.durability.records.reach(end, log_end, cx.now.at);
+            follower.durability.records.reach(end, cx.log(self.id).end(), cx.now.at);
             // Another follower may have been kept only until this one had answered.
             if is_first {
                 self.watch(cx);
@@ -240,8 +239,10 @@ impl Leader {
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
-        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
-        self.advance(cx);
+        if self.own.records.synced <= Some(synced) {
+            self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
+            self.advance(cx);
+        }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {

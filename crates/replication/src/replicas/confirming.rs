@@ -22,7 +22,8 @@ impl Replicas {
     pub(super) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
         let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut()) else { return Ok(()) };
         self.points.extend(link.awaited.take(count)?);
-        for point in self.points.drain(..) {
+        // The last point of a log stands for those before it, so a busy log is committed once for the whole frame.
+        for point in self.points.drain(..).rev() {
             if let Some(Role::Leader(leader)) = self.roles.get_mut(&point.session.partition) {
                 leader.handle_synced(&mut self.cx, from, point);
             }

@@ -15,9 +15,7 @@ impl Replicas {
         let synced = cx.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match then {
-                AfterSync::LeaderHolds(id, epoch, end) => {
-                    self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_sync(cx, end))
-                }
+                AfterSync::LeaderHolds(id, epoch, end) => self.held.push((id, epoch, end)),
                 AfterSync::LeaderSaved(id, epoch, saved) => {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_save(cx, saved))
                 }
@@ -42,6 +40,10 @@ impl Replicas {
                     cx.links.owner(link).into_iter().for_each(|peer| cx.links.send(peer, &Message::Probed));
                 }
             }
+        }
+        // As with a follower's points, the last of a log stands for those before it.
+        for (id, epoch, end) in self.held.drain(..).rev() {
+            self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_sync(cx, end));
         }
     }
 

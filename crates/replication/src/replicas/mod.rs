@@ -18,7 +18,10 @@ mod transactions;
 
 use std::collections::VecDeque;
 
-use shoal_base::{BrokerId, Date, Moment, Now, Sender, Timekeeper, TransactionMessage, earliest, mark};
+use shoal_base::{
+    BrokerId, Date, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, Timekeeper, TransactionMessage,
+    earliest, mark,
+};
 use shoal_storage::{Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::CatchUp;
@@ -65,9 +68,10 @@ pub struct Replicas {
     must_exit: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
-    /// These three are empty between calls.
+    /// These are empty between calls.
     jobs: Vec<Job>,
     points: Vec<Point>,
+    held: Vec<(PartitionId, LeaderEpoch, Offset)>,
     appends: Vec<Append>,
 }
 
@@ -97,6 +101,7 @@ impl Replicas {
             credits: Vec::new(),
             jobs: Vec::new(),
             points: Vec::new(),
+            held: Vec::new(),
             appends: Vec::new(),
         }
     }
