@@ -61,7 +61,9 @@ pub struct Owed {
 impl Owed {
     /// Returns its number.
     pub fn add(&mut self, session: Option<Session>) -> u64 {
-        self.points.extend(session.map(|session| (self.count, session)));
+        if let Some(session) = session {
+            self.points.push_back((self.count, session));
+        }
         self.count += 1;
         self.count - 1
     }

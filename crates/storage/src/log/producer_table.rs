@@ -33,8 +33,14 @@ impl<V> ProducerTable<V> {
 
     /// The place that the id has, or would get.
     fn find(&self, id: i64) -> Option<usize> {
-        let mut probes = (self.home(id)..self.places.len()).chain(0..self.places.len()).take(PROBES);
-        probes.find(|&at| self.places[at].as_ref().is_none_or(|(taken_by, _)| *taken_by == id))
+        let mut at = self.home(id);
+        for _ in 0..PROBES {
+            if self.places.get(at)?.as_ref().is_none_or(|(taken_by, _)| *taken_by == id) {
+                return Some(at);
+            }
+            at = if at + 1 == self.places.len() { 0 } else { at + 1 };
+        }
+        None
     }
 
     pub fn prefetch(&self, id: i64) {

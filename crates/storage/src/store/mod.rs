@@ -407,6 +407,10 @@ impl Store {
     /// Returns the files that the change made useless.
     fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<Garbage> {
         let log = self.logs.entry(id).or_default();
+        if let Change::Commit(_) = change {
+            log.apply(change);
+            return Vec::new();
+        }
         self.tails.unflushed -= log.tail.weight();
         self.producers.used -= log.producer_bytes();
         let had_records = log.start() < log.end();
