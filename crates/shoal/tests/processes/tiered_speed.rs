@@ -9,9 +9,9 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_bucket::Bucket;
-use shoal_local_cluster::Process;
+use shoal_local_cluster::{Locks, Process};
 
-use crate::harness::{Cluster, Expect, PATIENCE, eventually, shoal};
+use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
 use crate::kcat::kcat;
 use crate::s3::{S3, Weather};
 use crate::tiered::cluster_with;
@@ -20,9 +20,9 @@ const FAR: Weather = Weather::Delay(Duration::from_millis(30));
 const TIERED: &str = "--set remote.storage.enable=true";
 const MB: f64 = 1e6;
 
-fn start(brokers: u16) -> (S3, Cluster) {
+fn start() -> (S3, Cluster) {
     let s3 = S3::start_in(Path::new("/dev/shm"));
-    let cluster = cluster_with(&s3, brokers);
+    let cluster = cluster_with(&s3);
     (s3, cluster)
 }
 
@@ -72,7 +72,7 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[test]
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
-    let (s3, cluster) = start(3);
+    let (s3, cluster) = start();
     fill(&cluster, "old", 12, 200_000, 0);
     s3.set_weather(FAR);
     // The load writes 100,000 records of 240 bytes a second.
@@ -106,7 +106,7 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
 #[test]
 #[ignore = "a measurement"]
 fn replays_with_30_ms_for_each_request() {
-    let (s3, cluster) = start(3);
+    let (s3, cluster) = start();
     fill(&cluster, "one", 1, 2_000_000, 0);
     fill(&cluster, "many", 12, 400_000, 0);
     s3.set_weather(FAR);
@@ -162,7 +162,7 @@ fn replays_with_30_ms_for_each_request() {
 #[test]
 #[ignore = "a measurement"]
 fn uploads_at_the_briefs_load() {
-    let (_s3, cluster) = start(3);
+    let (_s3, cluster) = start();
     let words = "bench --rate 15000 --topics 4 --partitions 100 --batch-bytes 1 --warm-up 5 --seconds 100";
     let mut bench = start_bench(&cluster, words);
     sleep(Duration::from_secs(3));
@@ -179,7 +179,7 @@ fn uploads_at_the_briefs_load() {
 #[ignore = "a measurement"]
 fn replacing_a_broker_when_a_hundred_times_as_much_is_kept() {
     for records in [20_000, 2_000_000] {
-        let (_s3, mut cluster) = start(3);
+        let (_s3, mut cluster) = start();
         fill(&cluster, "kept", 4, records, 20);
         let times = [0, 1, 2].map(|broker| {
             cluster.kill(&[broker]);
@@ -204,13 +204,16 @@ fn replacing_a_broker_when_a_hundred_times_as_much_is_kept() {
 fn starting_and_failing_over_with_120_000_tiered_partitions() {
     const BROKERS: u16 = 12;
     for set in ["", "remote.storage.enable=true local.retention.ms=1000"] {
-        let (_s3, mut cluster) = start(BROKERS);
+        let folder = Folder::new();
+        let environment = vec![("SHOAL_OBJECT_STORE", folder.join("objects").into())];
+        let objects = format!("find {} -type f | wc -l", folder.join("objects").display());
+        let mut cluster = Cluster::start(BROKERS, 3, folder, Locks { environment, ..Locks::default() });
         let load =
             "--partitions 30000 --producers 4 --keys 4000000 --zipf 0 --rate 50000 --warm-up 0 --seconds 20";
         cluster.shell(&format!("shoal bench {load} --request-timeout-ms 30000 --keep-topics"));
         if !set.is_empty() {
             configure_bench(&cluster, set);
-            eventually("the uploads", || total(&cluster, "shoal_uploads_total") > 119_000);
+            eventually("the uploads", || cluster.shell(&objects).trim().parse::<u32>().unwrap() > 119_000);
         }
         sleep(Duration::from_secs(15));
         let (all, patience) = (Vec::from_iter(0..BROKERS), 2 * PATIENCE);
