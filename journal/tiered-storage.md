@@ -29,13 +29,16 @@ Nothing is ever deleted for being superfluous.
 
 ## What the model found
 
-`testing/model/src/tiers.rs` has ten rules, and a test shows that each is needed. MODEL
+`testing/model/src/tiers.rs` has ten rules, and a test shows that each is needed. With three offsets they hold in 1.5, 5.2, 7.1 and 32 million states: for elections, a missing object, two losses, and a rollback with a loss. CI runs the last three with two offsets.
 
 - The first rule for fitting was "the log has the object's last record". After a rollback of the metadata and a loss that ended inside an object, that object fitted nowhere, the gap was taken for an old deletion, and the only copy was deleted.
   An object now counts as far as the log has its last reign, and a start never passes an offset that any object holds.
 - The first model withdrew an upload that failed its check. A real store may refuse that deletion. With the garbled object left in place, the choice by epoch alone could pick it, so names also number a run's uploads, and all behind a failed one are sent again.
   The same change showed that an object which is found again after a rollback may never have been checked, and must free no further local copy.
 - A replica can have deleted more than its leader when tiering is turned on. That looks exactly like missing objects, and `Tier::local_before` tells the two apart.
+- Two cases are left, and the model excepts them by name. After a rollback *and* a loss, a log may be unable to tell that an object is of its history: the object is kept, and reported as missing.
+  And if an upload is garbled just as an old deletion of its records arrives, the object is taken up and raises a false alarm, which DeleteRecords ends. To pass over it would mean deleting a corrupt only copy after a rollback.
+  That exception was first tied to a field that an election clears, and the model failed until it had a flag of its own.
 
 ## Time
 
@@ -53,10 +56,19 @@ A third of the seeds have a store, which fails, delays, loses answers, garbles u
 
 - Seeds 628 and 1213: the metadata forgot a topic whose logs were wholly trimmed. Nothing was left to set aside, so no alarm was raised. Such a log now leaves an empty file.
 - Seed 868: a replay of small objects ran at 90 records a second. An index never counted as read, so indexes filled the room for reading ahead, and the window was counted in bytes where the cost is in requests.
+- Seed 412: an object was missing, so a garbled upload of the same offsets was read in its place. Testing that every 3 s kept its index in the cache, and the alarm outlasted the repair. Any bad object now drops the names.
+
+Eleven planted bugs were each seen to be caught. Three marks that few seeds reach were taken out, and scripts hold those paths.
 
 ## Speed
 
-FIGURES
+[The guide](../docs/tiered-storage.md#speed) has the figures. No quiet machine was free, so none is a clean one.
+
+- One request for a megabyte takes 30 ms, which is 33 MB a second. Reading ahead by twice what a reader has had, up to 32 MB, gave 608 MB a second even in a debug build, and 614 in a release. No other window was tried.
+- Twelve consumers reached 52% of the store's 2,322 MB a second. The machine was short of processor time, and the brokers' path has two more copies of each byte. A broker also keeps at most 64 MB under way, where the bare clients had 128. Which of those binds is not known.
+- Writers' p99 in ms, tiered and then in the cluster beside it: 132 and 320 before tiering, 159 and 132 with it, 251 and 338 with the store away, **1,540 and 545** in the 20 s after its return, and 128 and 180 in the replay.
+  The backlog is uploaded as fast as 16 jobs can. The next things to try are a low priority for those threads, as the parsers have, and the pace that catching up follows.
+- A replacement took 90 ms longer with a hundred times as much kept. The smaller topic had never been trimmed, so its new copies needed no restart. We did not check that this is the cause.
 
 ## Not built
 
