@@ -80,6 +80,22 @@ pub struct Cursor {
     pub offset: Offset,
     /// The read fails in any other, unless this is -1.
     pub epoch: i32,
+    /// As the last read that gave any batch told it.
+    pub density: Option<Density>,
+}
+
+impl Cursor {
+    pub fn at(key: Key, offset: Offset) -> Self {
+        Self { key, offset, epoch: -1, density: None }
+    }
+}
+
+/// What a source that is slow to answer has learnt of a partition, so that it can read several ranges of it at once.
+#[derive(Clone, Copy)]
+pub struct Density {
+    /// The offsets from one range to the next.
+    pub stride: Offset,
+    pub end: Offset,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +113,7 @@ pub struct Fetched {
     pub bounds: Bounds,
     /// With `only_committed`, the producer and the first offset of each aborted transaction that has a batch here.
     pub aborted: Vec<(i64, Offset)>,
+    pub density: Option<Density>,
 }
 
 /// What continues a sink that ends at `from`.
@@ -170,6 +187,11 @@ impl Batches {
             return Err(error.to_string());
         }
         Ok(Self(bytes.slice(..bytes.len() - rest.len())))
+    }
+
+    /// Each part must begin no earlier than the last one ends.
+    pub fn concat(parts: &[Self]) -> Self {
+        Self(Vec::from_iter(parts.iter().map(|part| &part.0[..])).concat().into())
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -107,7 +107,7 @@ impl Source for Reader {
             }
             let mut batches = Batches::verify(found)?;
             batches.take_while(|batch| batch.end_offset() <= offset);
-            Ok(Fetched { batches, bounds, aborted: Vec::new() })
+            Ok(Fetched { batches, bounds, ..Fetched::default() })
         };
         crate::at_once(chosen, read).await
     }

@@ -1,13 +1,16 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
+mod ranges;
 mod reading;
 mod topics;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
@@ -22,6 +25,8 @@ pub struct Cluster {
     /// What it is called in messages.
     role: &'static str,
     routes: RwLock<HashMap<String, Routes>>,
+    /// The least that asking any leaders has taken.
+    round_trip_us: AtomicU64,
 }
 
 struct Routes {
@@ -67,7 +72,7 @@ impl Cluster {
     fn new(config: Config, role: &'static str) -> Arc<Self> {
         // It may be far away.
         let client = Client::new(Config { connect_timeout: Duration::from_secs(5), ..config });
-        Arc::new(Self { client, role, routes: RwLock::default() })
+        Arc::new(Self { client, role, routes: RwLock::default(), round_trip_us: u64::MAX.into() })
     }
 
     pub(crate) fn role(&self) -> &str {
@@ -152,7 +157,12 @@ impl Cluster {
             .into_iter()
             .map(|(leader, (places, asked))| (places, ask(Target::Broker(leader), asked)))
             .unzip();
-        for (places, answers) in places.into_iter().zip(join_all(calls).await) {
+        let began = Instant::now();
+        let answered = join_all(calls).await;
+        if answered.iter().any(Result::is_ok) {
+            self.round_trip_us.fetch_min(began.elapsed().as_micros() as u64, Relaxed);
+        }
+        for (places, answers) in places.into_iter().zip(answered) {
             let answers = answers.unwrap_or_else(|error| {
                 places.into_iter().for_each(|at| outcomes[at] = Some(Err(self.in_words(&error))));
                 Vec::new()

@@ -10,8 +10,9 @@ use shoal_base::Offset;
 use shoal_client::{BrokerId, Edge, check};
 use tokio::time::{Instant, sleep};
 
+use super::ranges::RANGE_BYTES;
 use super::{Answer, Asked, Cluster, by_topic};
-use crate::ends::{Batches, Bounds, Cursor, Fetched, Key, Limits, Located, Outcome, Source};
+use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Outcome, Source};
 
 const BACKOFF: Duration = Duration::from_millis(200);
 
@@ -31,6 +32,19 @@ impl Source for Cluster {
     }
 
     async fn read(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
+        let ranged =
+            cursors.iter().enumerate().find_map(|(at, cursor)| Some((at, self.plan_ranges(cursor, limits)?)));
+        let Some((at, ranges)) = ranged else { return self.fetch(cursors, limits).await };
+        let others = [&cursors[..at], &cursors[at + 1..]].concat();
+        let limits = Limits { bytes: RANGE_BYTES, wait: Duration::ZERO, ..limits };
+        let (ranged, mut all) = tokio::join!(self.read_ranges(&ranges, limits), self.fetch(&others, limits));
+        all.insert(at, ranged);
+        all
+    }
+}
+
+impl Cluster {
+    pub(super) async fn fetch(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
         let fetch = async |leader, asked: Vec<Asked<'_, Cursor>>| {
             let topics = by_topic(&asked).map(|asked| {
                 let partitions = asked.iter().map(|it| {
@@ -64,20 +78,24 @@ impl Source for Cluster {
             }
             Ok(answers)
         };
-        let fetched = self.ask_leaders(cursors, |cursor| &cursor.key, fetch).await.into_iter().map(|data| {
+        let began = Instant::now();
+        let answers = self.ask_leaders(cursors, |cursor| &cursor.key, fetch).await;
+        let (bytes, took) =
+            (answers.iter().flatten().flat_map(|it| &it.records).map(|it| it.len()).sum(), began.elapsed());
+        let fetched = answers.into_iter().map(|data| {
             let data = data?;
             let aborted = data.aborted_transactions.iter().flatten();
-            Ok(Fetched {
+            let fetched = Fetched {
                 aborted: aborted.map(|it| (it.producer_id.0, it.first_offset)).collect(),
                 bounds: Bounds { start: data.log_start_offset, end: data.high_watermark },
                 batches: Batches::verify(data.records.unwrap_or_default())?,
-            })
+                density: None,
+            };
+            Ok(Fetched { density: Density::of(&fetched, bytes, took), ..fetched })
         });
         fetched.collect()
     }
-}
 
-impl Cluster {
     /// Each comes with the leader that gave it, and that leader's epoch.
     async fn offsets(
         &self,

@@ -28,7 +28,7 @@ impl Sink for Cluster {
             let lacking = tails.iter().enumerate().filter_map(|(at, tail)| {
                 let tail =
                     tail.as_ref().ok().filter(|it| it.last.is_none() && it.bounds.start < it.bounds.end)?;
-                Some((at, Cursor { key: keys[at].clone(), offset: tail.bounds.end - 1, epoch: -1 }))
+                Some((at, Cursor::at(keys[at].clone(), tail.bounds.end - 1)))
             });
             let (places, cursors): (Vec<_>, Vec<_>) = lacking.unzip();
             if places.is_empty() {

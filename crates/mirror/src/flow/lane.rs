@@ -10,7 +10,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::Instant;
 
 use super::{Board, Partition};
-use crate::ends::{Cursor, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
+use crate::ends::{Cursor, Density, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
 
 /// What all lanes read in a round. They hold about three times as much.
 const BYTES_OF_ALL: usize = 128 << 20;
@@ -32,6 +32,7 @@ pub(super) struct Track {
     read_at: Offset,
     /// The sink's last batch, until it has been compared with the source's.
     unchecked: Option<Digest>,
+    density: Option<Density>,
 }
 
 impl Drop for Track {
@@ -42,7 +43,7 @@ impl Drop for Track {
 
 impl Track {
     pub fn new(partition: Arc<Partition>) -> Self {
-        Self { partition, epoch: -1, end: 0, read_at: 0, unchecked: None }
+        Self { partition, epoch: -1, end: 0, read_at: 0, unchecked: None, density: None }
     }
 
     pub fn begin(&mut self, Tail { bounds, last }: Tail, source: Located) {
@@ -58,11 +59,12 @@ impl Track {
     }
 
     /// Gives what is new to the sink, if anything is.
-    fn take(&mut self, Fetched { mut batches, bounds, .. }: Fetched) -> Outcome<Option<Piece>> {
+    fn take(&mut self, Fetched { mut batches, bounds, density, .. }: Fetched) -> Outcome<Option<Piece>> {
         let mut state = self.partition.state();
         state.source.start = state.source.start.max(bounds.start);
         state.source.end = state.source.end.max(bounds.end);
         if !batches.is_empty() {
+            self.density = density;
             let held = batches.take_while(|it| it.base_offset() < self.end);
             // If the source has no batch there, compaction has removed it.
             if let Some(theirs) = held.headers().last().map(Digest::of)
@@ -106,8 +108,10 @@ pub(super) async fn run(
             key: track.partition.key.clone(),
             offset: track.read_at,
             epoch: track.epoch,
+            density: track.density,
         });
-        bytes = bytes.min(BYTES_OF_ALL / board.lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
+        bytes =
+            bytes.min(BYTES_OF_ALL / board.busy_lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
         let (cursors, began) = (Vec::from_iter(cursors), Instant::now());
         let writing = async {
             let outcomes = sink.write(&pieces).await;
@@ -123,10 +127,15 @@ pub(super) async fn run(
             failed
         };
         let limits = Limits { bytes, wait: LONG_POLL, only_committed: false };
+        let written: usize = pieces.iter().map(|piece| piece.batches.bytes().len()).sum();
+        let is_busy = usize::from(written >= bytes / 4);
+        board.busy_lanes.fetch_add(is_busy, Relaxed);
         let (read, failed) = tokio::join!(source.read(&cursors, limits), writing);
+        board.busy_lanes.fetch_sub(is_busy, Relaxed);
         match began.elapsed() {
             took if took > LONGEST_ROUND => bytes /= 2,
-            took if took < LONGEST_ROUND / 2 && !pieces.is_empty() => bytes *= 2,
+            _ if is_busy == 0 => bytes = (bytes / 2).max(bytes.min(FIRST_BYTES)),
+            took if took < LONGEST_ROUND / 2 => bytes *= 2,
             _ => {}
         }
 

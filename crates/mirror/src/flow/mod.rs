@@ -60,7 +60,8 @@ pub struct Flow {
 struct Board {
     partitions: Mutex<BTreeMap<Key, Arc<Partition>>>,
     bytes: AtomicU64,
-    lanes: AtomicUsize,
+    /// Those whose rounds are full.
+    busy_lanes: AtomicUsize,
 }
 
 struct Partition {
@@ -196,7 +197,7 @@ impl Board {
 
 async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl Sink>) {
     let mut lanes = HashMap::<i32, Vec<UnboundedSender<Track>>>::new();
-    let (mut attaching, mut tasks) = (JoinSet::new(), JoinSet::new());
+    let (mut attaching, mut tasks, mut lane_count) = (JoinSet::new(), JoinSet::new(), 0);
     loop {
         let (mut detached, mut starts) = (Vec::new(), Vec::new());
         for partition in board.all() {
@@ -224,10 +225,10 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
             Some(attached) = attaching.join_next() => {
                 for (server, track) in attached.expect("no task panics") {
                     let its = lanes.entry(server).or_default();
-                    if its.is_empty() || its.len() < LANES_A_SERVER && board.lanes.load(Relaxed) < ENOUGH_LANES {
+                    if its.is_empty() || its.len() < LANES_A_SERVER && lane_count < ENOUGH_LANES {
                         let (sender, arrivals) = unbounded_channel();
                         tasks.spawn(lane::run(board.clone(), source.clone(), sink.clone(), arrivals));
-                        board.lanes.fetch_add(1, Relaxed);
+                        lane_count += 1;
                         its.insert(0, sender);
                     }
                     _ = its[0].send(track);

@@ -69,7 +69,7 @@ impl Source for Memory {
             }
             let next = log.batches.iter().filter(|it| it.header().end_offset() > cursor.offset).take(2);
             let batches = Batches::verify(Vec::from_iter(next.map(|it| &it[..])).concat().into())?;
-            self.answer(Fetched { batches, bounds: log.bounds, aborted: Vec::new() })
+            self.answer(Fetched { batches, bounds: log.bounds, ..Fetched::default() })
         };
         cursors.iter().map(read).collect()
     }

@@ -69,15 +69,20 @@ impl Mirror {
     /// As far as both sides reach.
     pub(crate) async fn compare(&self, plan: &Plan, keys: &[Key]) -> Result<Verdict> {
         let sides = [self.source.clone(), self.target.clone()];
-        let compare = |key: &Key| {
+        // The copy is asked first, since it follows the source.
+        let ours = partition::extents(&self.target, keys).await?;
+        let extents = partition::extents(&self.source, keys).await?.into_iter().zip(ours).map(<[_; 2]>::from);
+        let compare = |(key, extents): (&Key, _)| {
             let (topic, copy) = &plan.copies[&key.topic.text];
             let rules =
                 partition::Rules { is_compacted: topic.is_compacted(), is_promoted: copy.mirror.is_promoted };
             let (sides, key) = (sides.clone(), key.clone());
-            async move { tokio::spawn(partition::compare(sides, key, rules)).await.expect("no task panics") }
+            async move {
+                tokio::spawn(partition::compare(sides, key, extents, rules)).await.expect("no task panics")
+            }
         };
         let mut verdict = Verdict::default();
-        for (key, compared) in keys.iter().zip(crate::at_once(keys, compare).await) {
+        for (key, compared) in keys.iter().zip(crate::at_once(keys.iter().zip(extents), compare).await) {
             let compared = compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
             verdict.records += compared.records;
             verdict

@@ -55,9 +55,12 @@ struct Pass {
     values: HashMap<Hash, [Option<Offset>; 2]>,
 }
 
-pub async fn compare(sides: [Arc<Cluster>; 2], key: Key, rules: Rules) -> Outcome<Compared> {
-    // The copy is asked first, since it follows the source.
-    let (ours, theirs) = (extent(&sides[1], &key).await?, extent(&sides[0], &key).await?);
+pub async fn compare(
+    sides: [Arc<Cluster>; 2],
+    key: Key,
+    [theirs, ours]: [Extent; 2],
+    rules: Rules,
+) -> Outcome<Compared> {
     if !rules.is_promoted && (ours.start > theirs.start || ours.end > theirs.end) {
         let words = format!(
             "the copy has offsets {} to {}, and the source {} to {}",
@@ -142,7 +145,11 @@ impl Pass {
             .retain(|_, value| value[0] != value[1] && value.iter().flatten().any(|&offset| offset >= start));
         // A side may have removed a value for a record that it has taken since the comparison began.
         for side in sides {
-            let end = if values.is_empty() { break } else { extent(side, key).await?.stable.end };
+            let end = if values.is_empty() {
+                break;
+            } else {
+                side.last_stable_offsets(slice::from_ref(key)).await.map_err(|error| format!("{error:#}"))?[0]
+            };
             let mut reader = Reader::new(side.clone(), key.clone(), self.offsets.end..end, true);
             while !values.is_empty() && reader.peek().await?.is_some() {
                 let later = prints(reader.take().as_ref(), &(self.offsets.end..end))?;
@@ -158,19 +165,23 @@ impl Pass {
     }
 }
 
-struct Extent {
+pub struct Extent {
     start: Offset,
     /// The last stable offset, before and after the end was asked for.
     stable: Range<Offset>,
     end: Offset,
 }
 
-async fn extent(cluster: &Cluster, key: &Key) -> Outcome<Extent> {
-    let (keys, in_words) = (slice::from_ref(key), |error| format!("{error:#}"));
-    let stable = async || Ok::<_, String>(cluster.last_stable_offsets(keys).await.map_err(in_words)?[0]);
-    let before = stable().await?;
-    let bounds = cluster.locate_all(keys).await.map_err(in_words)?[0].bounds;
-    Ok(Extent { start: bounds.start, stable: before..stable().await?, end: bounds.end })
+pub async fn extents(cluster: &Cluster, keys: &[Key]) -> anyhow::Result<Vec<Extent>> {
+    let before = cluster.last_stable_offsets(keys).await?;
+    let located = cluster.locate_all(keys).await?;
+    let stable = before.into_iter().zip(cluster.last_stable_offsets(keys).await?);
+    let extents = located.into_iter().zip(stable).map(|(it, (before, after))| Extent {
+        start: it.bounds.start,
+        stable: before..after,
+        end: it.bounds.end,
+    });
+    Ok(extents.collect())
 }
 
 fn prints(batch: Option<&Batch>, wanted: &Range<Offset>) -> Outcome<Vec<Print>> {

@@ -40,7 +40,7 @@ impl Reader {
         let (unread, aborted, aborting) = Default::default();
         Self {
             cluster,
-            cursor: Cursor { key, offset: start, epoch: -1 },
+            cursor: Cursor::at(key, start),
             only_committed,
             end,
             unread,
@@ -57,6 +57,7 @@ impl Reader {
             let limits = Limits { bytes: BYTES, wait: WAIT, only_committed: self.only_committed };
             let trouble = match self.cluster.read(slice::from_ref(&self.cursor), limits).await.remove(0) {
                 Ok(mut fetched) => {
+                    self.cursor.density = fetched.density;
                     fetched.aborted.sort_by_key(|&(_, first)| !first);
                     (self.unread, self.aborted, self.aborting) =
                         (fetched.batches, fetched.aborted, BTreeSet::new());
