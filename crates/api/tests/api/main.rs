@@ -12,6 +12,7 @@ mod locked;
 mod login;
 mod markers;
 mod metadata;
+mod mirrored;
 mod nudge;
 mod offsets;
 mod produce;

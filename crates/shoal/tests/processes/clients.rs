@@ -66,6 +66,31 @@ fn python_and_java_share_a_consumer_group() {
     share_a_group(&Program(|| python("consumer")), &Program(|| java_member("consumer")));
 }
 
+#[test]
+fn each_library_goes_on_in_a_mirror_of_its_topic() {
+    let programs: [fn() -> Command; 5] =
+        [|| java_member("consumer"), || python("classic"), franz, || Command::new(fetched("go-clients/sarama")), node];
+    std::thread::scope(|scope| programs.map(|program| scope.spawn(move || goes_on_in_a_mirror(&Program(program)))).map(drop));
+}
+
+/// It moves before the producers, and runs through the promotion.
+fn goes_on_in_a_mirror(client: &Program) {
+    let (mut source, copy) = (Cluster::of(1), Cluster::of(1));
+    source.create_topic(TOPIC, 3);
+    Kcat.produce(&source, 0..1000);
+    let first = source.folder.start("first", &mut client.consumer(&source));
+    source.await_committed(GROUP, TOPIC, 1000);
+    stop(first);
+    Kcat.produce(&source, 1000..2000);
+    copy.shell(&format!("shoal mirror --once --from {}", source.bootstrap()));
+    let second = copy.folder.start("second", &mut client.consumer(&copy));
+    copy.await_committed(GROUP, TOPIC, 2000);
+    copy.shell(&format!("shoal mirror promote --from {}", source.bootstrap()));
+    client.produce(&copy, 2000..3000);
+    copy.await_committed(GROUP, TOPIC, 3000);
+    assert_eq!(stop(second), Vec::from_iter(1000..3000));
+}
+
 /// The second takes partitions from the first, and then all of them when the first leaves.
 fn share_a_group(first: &Program, second: &Program) {
     let mut cluster = Cluster::of(3);

@@ -64,6 +64,11 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let look = "shoal acl list; shoal user list; shoal quota list; shoal settings; shoal topic settings stock; shoal consume trimmed --json
         shoal group describe billing --json | grep -o '\"topic[^}]*\"committed\":[0-9]*' | sort";
     let before = terminal.run(look);
+    // A copy learns the fate of compacted transactions from nothing but what a consumer is sent.
+    let standby = Cluster::of(1);
+    let login = format!("SHOAL_FROM={} SHOAL_FROM_USER=admin SHOAL_FROM_PASSWORD={PASSWORD}", cluster.bootstrap());
+    let copy = "shoal mirror --without-access --once && shoal mirror verify --without-access";
+    has(&standby.shell(&format!("export {login}; {copy}")), "Both sides are equal.");
     drop(cluster);
 
     let (mut cluster, terminal) = site();

@@ -1,10 +1,15 @@
 //! One Shoal follows another.
 
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
+use shoal_client::{Target, check, topic_name};
 use shoal_local_cluster::Locks;
 
 use super::{PASSWORD, Terminal, has, with_logins};
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, eventually};
+use crate::s3::S3;
+use crate::tiered::cluster_with;
 
 /// In the second, `shoal mirror` copies the first.
 fn terminals(first: &Cluster, second: &Cluster, [of_first, of_second]: [&str; 2]) -> [Terminal; 2] {
@@ -129,4 +134,36 @@ fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
         "shoal topic delete stock --yes\nshoal mirror --once\nshoal mirror promote",
         "Promoted 1 topic",
     );
+}
+
+#[test]
+fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
+    let stores = [S3::start(), S3::start()];
+    let [first, second] = stores.each_ref().map(|s3| cluster_with(s3, 1));
+    let [main, standby] = terminals(&first, &second, ["", ""]);
+    let delete_before = |offset: i64| {
+        let partition = DeleteRecordsPartition::default().with_offset(offset);
+        let topic = DeleteRecordsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
+        let request = DeleteRecordsRequest::default().with_topics(vec![topic]);
+        let read = |it: DeleteRecordsResponse| check(it.topics[0].partitions[0].error_code, None);
+        first.ask(async |client| client.call(Target::Leader("trips", 0), &request, read).await).unwrap();
+    };
+    let await_trimmed = |terminal: &Terminal, end| {
+        terminal.await_words("kcat -Q -b $SHOAL_BOOTSTRAP -t trips:0:-4", &format!("offset {end}"));
+    };
+    main.run("shoal topic create trips -p 1 --set remote.storage.enable=true --set local.retention.ms=500");
+    main.run("for first in 0 1000 2000; do seq $first $((first + 999)) | shoal produce trips; done");
+    delete_before(1500);
+    await_trimmed(&main, 3000);
+    let mut mirror = standby.start("shoal mirror");
+    await_trimmed(&standby, 3000);
+    // The copy's last batch is in the store by now.
+    drop(std::mem::replace(&mut mirror, standby.start("shoal mirror")));
+    main.run("seq 3000 3999 | shoal produce trips");
+    delete_before(2500);
+    standby.await_words("shoal consume trips --count 1", "2500");
+    standby.says("shoal mirror verify", "Both sides are equal.");
+    standby.says("shoal mirror promote", "Promoted 1 topic");
+    mirror.succeeds();
+    assert_eq!(standby.run("echo 4000 | shoal produce trips 2> /dev/null\nshoal consume trips"), standby.run("seq 2500 4000"));
 }

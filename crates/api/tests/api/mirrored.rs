@@ -1,0 +1,116 @@
+//! A mirrored topic, and the mirror's writes.
+
+use shoal_base::{LeaderEpoch, NewBatch};
+use shoal_kafka_codec::ErrorCode::{self, *};
+use shoal_kafka_codec::messages::{EnvelopeRequest, ProduceRequest};
+use shoal_metadata::{MIRROR_TAG, Mirror, Operation, Record, ResourceKind};
+
+use crate::cluster::{Cluster, TOPIC, partition};
+use crate::groups;
+use crate::locked::allowing;
+use crate::requests::{fetch, fetched, produce, small};
+
+fn mirrored(is_promoted: bool) -> Record {
+    let mirror = Mirror { source: "elsewhere".into(), first_epoch: LeaderEpoch(0), is_promoted };
+    Record::TopicMirrored(partition(0).topic, mirror.into())
+}
+
+fn copy_of(log_end: i64, records: &[u8]) -> ProduceRequest {
+    let mut request = produce(&[(0, records)]);
+    let tags = &mut request.topic_data[0].partition_data[0].unknown_tagged_fields;
+    tags.insert(MIRROR_TAG, log_end.to_be_bytes().to_vec().into());
+    request
+}
+
+/// Of one record at each of these offsets.
+fn batches(offsets: &[i64]) -> Vec<u8> {
+    offsets.iter().flat_map(|&offset| small().place(offset, LeaderEpoch(9)).to_vec()).collect()
+}
+
+fn outcome(cluster: &mut Cluster, request: &ProduceRequest) -> Option<ErrorCode> {
+    ErrorCode::try_from_code(cluster.ask(0, 13, request).responses[0].partition_responses[0].error_code)
+}
+
+fn stored(cluster: &mut Cluster) -> Vec<i64> {
+    fetched(&cluster.ask(0, 13, &fetch(&[(0, 0)]).with_max_wait_ms(0))).remove(0).2
+}
+
+#[test]
+fn only_a_copy_that_continues_the_log_is_stored_and_only_until_the_promotion() {
+    let cluster = &mut Cluster::new(1).upgraded();
+    let (first, plain) = (copy_of(0, &batches(&[5, 6, 40])), produce(&[(0, &small())]));
+    assert_eq!(outcome(cluster, &first), Some(PolicyViolation));
+    cluster.commit([mirrored(false)]);
+    assert_eq!(outcome(cluster, &plain), Some(PolicyViolation));
+    assert_eq!(outcome(cluster, &first), None);
+    for wrong in [first, copy_of(7, &batches(&[50])), copy_of(42, &batches(&[50]))] {
+        assert_eq!(outcome(cluster, &wrong), Some(OffsetOutOfRange));
+    }
+    cluster.commit([mirrored(true)]);
+    assert_eq!(outcome(cluster, &copy_of(41, &batches(&[50]))), Some(PolicyViolation));
+    assert_eq!(outcome(cluster, &plain), None);
+    assert_eq!(stored(cluster), [5, 6, 40, 41]);
+}
+
+#[test]
+fn a_copy_with_any_flaw_is_refused_whole() {
+    let cluster = &mut Cluster::new(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    let sound = batches(&[0, 1]);
+    let mut damaged = sound.clone();
+    *damaged.last_mut().unwrap() ^= 1;
+    let many = (0..=Mirror::MOST_BATCHES as i64).flat_map(|at| NewBatch::empty().place(at, LeaderEpoch(0)).to_vec());
+    for (log_end, records, error) in [
+        (0, damaged, CorruptMessage),
+        (0, sound[..sound.len() - 1].to_vec(), InvalidRecord),
+        (0, Vec::new(), InvalidRecord),
+        (0, batches(&[3, 3]), InvalidRecord),
+        (0, batches(&[3, 2]), InvalidRecord),
+        (-1, batches(&[-1]), InvalidRecord),
+        (0, batches(&[i64::MAX - 1]), InvalidRecord),
+        (0, many.collect(), InvalidRecord),
+    ] {
+        assert_eq!(outcome(cluster, &copy_of(log_end, &records)), Some(error));
+    }
+    assert_eq!(stored(cluster), [0; 0]);
+}
+
+#[test]
+fn the_right_to_write_lets_nobody_copy_and_no_acl_gives_out_credentials() {
+    let cluster = &mut Cluster::locked(1).upgraded();
+    let writes = allowing("billing", Operation::Write, ResourceKind::Topic, TOPIC);
+    cluster.commit([mirrored(false), Record::AclAdded(writes)]);
+    let copy = |cluster: &mut Cluster| {
+        let client = cluster.connect_as("billing");
+        cluster.call(client, 13, &copy_of(0, &batches(&[0]))).responses[0].partition_responses[0].error_code
+    };
+    assert_eq!(copy(cluster), ClusterAuthorizationFailed.code());
+    let rules = allowing("billing", Operation::All, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+    cluster.commit([Record::AclAdded(rules)]);
+    assert_eq!(copy(cluster), 0);
+
+    let request = EnvelopeRequest::default().with_request_data(r#"{"ask":"credentials"}"#.into());
+    for (user, code) in [("billing", ClusterAuthorizationFailed.code()), ("admin", 0)] {
+        let client = cluster.connect_as(user);
+        assert_eq!(cluster.call(client, 0, &request).error_code, code);
+    }
+}
+
+#[test]
+fn a_mirror_that_has_missed_the_promotion_moves_no_group() {
+    let cluster = &mut groups::cluster(1).upgraded();
+    let request = groups::commit(&[(0, 7)]).with_unknown_tagged_field(MIRROR_TAG, Default::default());
+    for (is_promoted, code) in [(false, 0), (true, PolicyViolation.code())] {
+        cluster.commit([mirrored(is_promoted)]);
+        assert_eq!(cluster.ask(0, 9, &request).topics[0].partitions[0].error_code, code);
+    }
+}
+
+#[test]
+fn nothing_is_mirrored_before_cluster_version_10() {
+    let create = r#"{"ask":"mirror","change":{"Create":{"name":"t","source":"s","source_epoch":0,"partitions":1,"copies":null,"config":{}}}}"#;
+    for question in [r#"{"ask":"mirrors"}"#, create] {
+        let response = Cluster::new(1).ask(0, 0, &EnvelopeRequest::default().with_request_data(question.into()));
+        assert!(str::from_utf8(&response.response_data.unwrap()).unwrap().contains("shoal raise-version"));
+    }
+}

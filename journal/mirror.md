@@ -1,0 +1,87 @@
+# A mirror that keeps every offset
+
+A new user's verdict was "I would not move". MirrorMaker 2 gives records new offsets and translates commits roughly: a group that was 18,000 behind arrived
+27,431 behind. It also leaves out what topics inherit, and nothing says whether the copy is whole. `shoal mirror` is the answer, and
+[backups](backup.md) are the same machinery with a store at one end.
+
+## Where it runs
+
+| Option | |
+|---|---|
+| In the brokers, as a follower of the source | No process to run, and one hop fewer. But the data thread would need a Kafka client with TLS and SASL, the source's password would lie in the metadata, and the simulator would need a Kafka. A fault in it would strike a broker. |
+| **A client, and a small feature in the broker** | It can be killed at will, and a store is just another end. It costs one more copy of each byte. |
+
+The broker's part is a record in the metadata (`metadata/src/mirror.rs`) and one kind of write. A topic config was the first plan for the mark. It was
+dropped before it was built: a tool that replaces all configs would have promoted a topic by accident, and MirrorMaker would have copied the mark onwards.
+
+## No state but the log
+
+A mirror's write is Produce with a tagged field: the offset at which the log must end. It is refused whole otherwise. That is all that makes a retry, a late
+request and a second mirror harmless, so there is no producer id, checkpoint file or lease. As it is Produce, it passes the same gates and quotas as any write.
+
+A softer rule was considered, which passes over batches that the log has and appends the rest. It saves one round trip after a lost answer, and it takes any
+record at that offset for the source's. The strict rule sends every failure down the path of a fresh start: ask the sink where it ends, read the source's
+batch there again, compare, go on.
+
+That comparison is also how a source that has lost records is found. Each fetch names the source's leader epoch, so that no election passes unseen. Kafka's own
+way, OffsetForLeaderEpoch, would need the source's epoch of the last batch, which the copy does not keep. The comparison sees only the last batch, and nothing
+if compaction or retention has removed that. The mirror never cuts its copy, which may be all that is left of those records.
+
+The broker checks headers and checksums, and opens no batch. Every reader of records in the broker already passes over what it cannot decode, and a batch that
+Kafka took must not be refused for one of Shoal's own limits.
+
+## Leader epochs
+
+Java's consumer ignores metadata with a lower epoch than it has seen, even in a commit. And after each change of leader it asks where its position's epoch
+ended, and goes back if that is earlier. With epochs of its own from zero, a copy would leave such a consumer silent, or make it repeat.
+
+| Option | |
+|---|---|
+| Keep the source's epochs in the batches | Replicas find where they part by those, and the copy has elections of its own. |
+| Commit without an epoch | Enough for consumers that restart, but not for one that keeps running, nor for what that one commits. |
+| **Begin above the source** | The first epoch is 100,000 above both the source's highest and [the date's](histories.md), and rises again if the source gets there. Any lower epoch is the source's. |
+
+While a topic is mirrored, no epoch has ended, and a fetch beyond the end waits. So a consumer may move first and be ahead of the copy. A promotion is a new epoch
+in every partition, and all lower ones end there. That also fences the mirror, and tells a consumer that was ahead of a standby where to go back to.
+
+Copied commits have epoch zero, which marks them without any state: one with another epoch is a consumer's own, and is never overwritten. They were at first
+held down to the copy's end. That would have made a group that moves during the first copy repeat records, so now only a forced promotion takes them back.
+
+## Transactions and producers
+
+| Option | |
+|---|---|
+| Read only committed records, and strip the transactions | No open transaction and no foreign producer ever reaches the copy. But a default consumer would see other records than before, the copy would stall behind any open transaction, and a running producer's retry would not be recognised. |
+| **Copy bytes, markers included** | The log learns producers and transactions from the batches, as a follower does. |
+
+A leader's abort of transactions that no coordinator knows is off while a topic is mirrored, and ends what a forced promotion leaves open.
+
+Reading the new compaction with a mirror in mind showed a loss before any test did. It purged commit markers and left their records flagged, since replicas
+know how far a log is purged. A copy made by Fetch does not, and that producer's next abort would have dropped committed records. A marker now stays as long as
+its records do, as in Kafka.
+
+Kafka's producer ids lie below 2³², where Shoal gives out none. Two Shoals can give out the same id, if the user, the broker's ordinal and a count from a random
+31-bit start all agree. With 10,000 producers from one run on each side, that is about one move in 100,000, and matters only if both write to one partition
+before the old id expires. This is reasoned, and not guarded against.
+
+## What only a comparison shows
+
+A mirror that is away for longer than `delete.retention.ms` misses tombstones, and the copy keeps those keys for ever. No offset shows that. `verify` therefore
+compares each key's last value, and `promote` does so for every compacted topic. The first design kept only the keys of records that one side lacked. It missed
+a tombstone that one side alone had for a value that both had, so it now keeps every key, in about 60 bytes.
+
+For the same reason a mirrored topic has no retention of its own, and follows its source's start. Shoal deletes a quiet log batch by batch and Kafka by
+segments, so the copy would have lacked records that a slow consumer could still read at the source.
+
+ACLs and users are merged three ways: what is new is added, and only what this run has seen go at the source is removed. Making the target equal would
+delete the mirror's own rights.
+
+## What the tests found
+
+- Kafka brought back deleted records after `kill -9`, since it saves a log's start only once a minute. `verify` reported it, and the guide now says so.
+- After a look at the groups had waited 15 s for a restarting Kafka, the mirror rested for four times as long, and commits fell 30 s behind. The rest now goes by the quickest recent look.
+- A copy whose answers were all lost, though its writes were stored, was given up as making no progress.
+- Shoal leaves aborted batches out of a fetch, where Kafka lists them. So a partition with transactions is compared twice, once as each kind of consumer.
+- The simulator's first audit read every replica's disk, and failed on a follower whose segment the storm had damaged unread. It now leaves such disks out, as the other audits do, and reads the log through Fetch as well.
+
+SPEED
