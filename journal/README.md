@@ -40,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 - [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
+- [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
 
 ## Speed
 
@@ -125,6 +126,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
+- [older-figures](older-figures.md): neighbours, overload and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
