@@ -80,8 +80,22 @@ delete the mirror's own rights.
 
 - Kafka brought back deleted records after `kill -9`, since it saves a log's start only once a minute. `verify` reported it, and the guide now says so.
 - After a look at the groups had waited 15 s for a restarting Kafka, the mirror rested for four times as long, and commits fell 30 s behind. The rest now goes by the quickest recent look.
+- A consumer that had moved early blocked a promotion. Its library commits the epoch that it was given, so its commits looked copied, and the mirror would have
+  put older ones over them. A first fix blamed the commit's metadata, and was wrong. The broker now gives epoch zero only to a mirror's commits.
 - A copy whose answers were all lost, though its writes were stored, was given up as making no progress.
 - Shoal leaves aborted batches out of a fetch, where Kafka lists them. So a partition with transactions is compared twice, once as each kind of consumer.
 - The simulator's first audit read every replica's disk, and failed on a follower whose segment the storm had damaged unread. It now leaves such disks out, as the other audits do, and reads the log through Fetch as well.
 
-SPEED
+## Speed
+
+The goal was twice MirrorMaker 2. [The guide](../docs/coming-from-kafka.md#speed) has the table. Against a tuned one, timed without its start, the goal is met
+only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 times with batches of one record.
+
+- Without delay both copiers write three synced copies to the one disk that Kafka is read from, 1.3 GB a second for the mirror. That is probably the limit. It was not profiled.
+- With one record to a batch, the brokers store and replicate 600,000 batches for the mirror, and a few thousand for MirrorMaker. Merging them would change producers' sequences and
+  checksums, so it was not tried. These runs last 2 to 4 s, of which the mirror's start is a good part.
+- Over 40 ms the first version gave 61 MB a second. Kafka's send buffer allows about 5 MB a second on a connection, and the busiest partition had one. It now reads a far
+  source's partition as ranges of 512 KB that overlap a little (`mirror/src/cluster/ranges.rs`). On a loaded machine that alone took 61 to 119 MB a second, and 53 to 67
+  with LZ4. Those were two runs each, and not in turn.
+- Ranges at first began whenever a fetch was slow. Without delay that gave 129 MB a second where it had been 472, though the machine was also busier. A busy source makes
+  every fetch slow, and more connections then only add overlap. They now need a round trip of 4 ms too.

@@ -27,6 +27,8 @@ pub struct Mirror {
 }
 
 impl Mirror {
+    /// The leader epoch of the commits that a mirror has copied, and of no others. No mirrored topic ever leads in it.
+    pub const COPIED_COMMIT: i32 = 0;
     /// In one request, all of which a data thread appends in one go.
     pub const MOST_BATCHES: usize = 4096;
 

@@ -122,17 +122,17 @@ impl Selection {
             && !self.excluded.iter().any(names_it)
     }
 
-    /// A name that is mistyped must not pass for a topic that was copied. A prefix may be of topics to come.
+    /// A name that is mistyped must not pass for a topic that was copied.
     pub(crate) fn check_names<'a>(
         &self,
         place: &str,
         topics: impl Iterator<Item = &'a String> + Clone,
     ) -> anyhow::Result<()> {
         let is_lacking =
-            |name: &&String| !name.trim().ends_with('*') && !topics.clone().any(|it| matches(name, it));
+            |name: &&String| !topics.clone().any(|it| matches(name, it));
         match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
             Some(name) => {
-                anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *")
+                anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *, and a dot is only a dot")
             }
             None => Ok(()),
         }

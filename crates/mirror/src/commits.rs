@@ -1,6 +1,6 @@
 //! Groups' committed offsets. They need no translation, since every record keeps its offset.
 //!
-//! A copied commit has the leader epoch zero, which no mirrored topic ever leads in. A commit with any other is that of a
+//! The broker gives a copied commit [a leader epoch of its own](Mirror::COPIED_COMMIT). A commit with any other is that of a
 //! consumer which has moved, and is left alone.
 
 use std::collections::BTreeMap;
@@ -14,12 +14,11 @@ use kafka_protocol::messages::{GroupId, OffsetCommitRequest};
 use serde::{Deserialize, Serialize};
 use shoal_base::Offset;
 use shoal_client::{check, topic_name};
-use shoal_metadata::MIRROR_TAG;
+use shoal_metadata::{MIRROR_TAG, Mirror};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 
-const COPIED: i32 = 0;
 
 /// By name.
 pub type Groups = BTreeMap<String, Group>;
@@ -99,7 +98,7 @@ impl Cluster {
                 let mut group = Group { has_members, commits: BTreeMap::new() };
                 for it in found.positions {
                     let commit =
-                        Commit { offset: it.committed, note: it.note, is_copied: it.leader_epoch == COPIED };
+                        Commit { offset: it.committed, note: it.note, is_copied: it.leader_epoch == Mirror::COPIED_COMMIT };
                     group.commits.entry(it.topic).or_default().insert(it.partition, commit);
                 }
                 (found.name, group)
@@ -116,7 +115,6 @@ impl Cluster {
                     OffsetCommitRequestPartition::default()
                         .with_partition_index(index)
                         .with_committed_offset(commit.offset)
-                        .with_committed_leader_epoch(COPIED)
                         .with_committed_metadata(Some(commit.note.clone().into()))
                 });
                 OffsetCommitRequestTopic::default()

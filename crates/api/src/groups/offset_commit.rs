@@ -7,7 +7,7 @@ use shoal_kafka_codec::messages::offset_commit_response::{
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::{MIRROR_TAG, Operation, Topic};
+use shoal_metadata::{MIRROR_TAG, Mirror, Operation, Topic};
 
 use super::questions::partition_code;
 use super::{caller, owned};
@@ -31,6 +31,10 @@ impl Handler for OffsetCommitRequest {
                 let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
                 let checked = topic.and_then(|topic| {
                     position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
+                });
+                let checked = checked.map(|(id, position)| match is_copied {
+                    true => (id, Position { leader_epoch: Mirror::COPIED_COMMIT, ..position }),
+                    false => (id, position),
                 });
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
             }
@@ -67,5 +71,7 @@ pub(crate) fn position(
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);
     }
-    Ok((id, Position { offset, leader_epoch, note }))
+    // Some consumers commit the epoch that they were given, and the mirror must not take that for its own commit.
+    let is_reserved = topic.mirror.is_some() && leader_epoch == Mirror::COPIED_COMMIT;
+    Ok((id, Position { offset, leader_epoch: if is_reserved { -1 } else { leader_epoch }, note }))
 }

@@ -121,11 +121,8 @@ async fn lost_answers_on_both_sides_store_nothing_twice() {
         (5..40).filter(|offset| offset % 7 != 0).for_each(|offset| source.push(offset, "first"));
         source.log().bounds.start = 5;
         flow(&source, &sink, Some(40)).finish(drop).await.unwrap();
-        assert_eq!(
-            (&sink.log().batches, Bounds { start: 5, end: 40 }),
-            (&source.log().batches, source.log().bounds)
-        );
-        assert_eq!(sink.log().bounds, source.log().bounds);
+        assert_eq!(sink.log().batches, source.log().batches);
+        assert_eq!(sink.log().bounds, Bounds { start: 5, end: 40 });
     }
 }
 

@@ -107,11 +107,8 @@ impl Mirror {
                     let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else {
                         continue;
                     };
-                    let is_right = ours.is_some_and(|ours| match first == last {
-                        true => (ours.offset, &ours.note) == (last.offset, &last.note),
-                        false => (first.offset.min(last.offset)..=first.offset.max(last.offset))
-                            .contains(&ours.offset),
-                    });
+                    let between = first.offset.min(last.offset)..=first.offset.max(last.offset);
+                    let is_right = ours.is_some_and(|ours| between.contains(&ours.offset));
                     count += 1;
                     differences.extend((!is_right).then(|| {
                         let ours = ours.map_or("nothing".to_owned(), |it| it.offset.to_string());

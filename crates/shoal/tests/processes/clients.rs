@@ -77,11 +77,11 @@ fn each_library_goes_on_in_a_mirror_of_its_topic() {
 fn goes_on_in_a_mirror(client: &Program) {
     let (mut source, copy) = (Cluster::of(1), Cluster::of(1));
     source.create_topic(TOPIC, 3);
-    Kcat.produce(&source, 0..1000);
+    client.produce(&source, 0..1000);
     let first = source.folder.start("first", &mut client.consumer(&source));
     source.await_committed(GROUP, TOPIC, 1000);
     stop(first);
-    Kcat.produce(&source, 1000..2000);
+    client.produce(&source, 1000..2000);
     copy.shell(&format!("shoal mirror --once --from {}", source.bootstrap()));
     let second = copy.folder.start("second", &mut client.consumer(&copy));
     copy.await_committed(GROUP, TOPIC, 2000);

@@ -1,8 +1,9 @@
 //! One Shoal follows another.
 
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
-use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use shoal_client::{Target, check, topic_name};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse, ListOffsetsRequest};
+use shoal_client::{Client, Target, check, topic_name};
 use shoal_local_cluster::Locks;
 
 use super::{PASSWORD, Terminal, has, with_logins};
@@ -10,6 +11,8 @@ use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, eventually};
 use crate::s3::S3;
 use crate::tiered::cluster_with;
+
+const EARLIEST_LOCAL: i64 = -4;
 
 /// In the second, `shoal mirror` copies the first.
 fn terminals(first: &Cluster, second: &Cluster, [of_first, of_second]: [&str; 2]) -> [Terminal; 2] {
@@ -95,6 +98,7 @@ fn a_mistake_is_named_and_changes_nothing() {
         ("unset SHOAL_FROM\nshoal mirror", "--from HOST:PORT"),
         ("unset SHOAL_FROM_USER\nshoal mirror --from $SHOAL_BOOTSTRAP", "name the same cluster"),
         ("shoal mirror --topics Trips", "has no topic \"Trips\""),
+        ("shoal mirror --topics 'tri.*'", "a dot is only a dot"),
         ("shoal mirror --exclude fares", "lets everybody do everything"),
         ("shoal mirror --without-access", "topic fares exists here already"),
         ("shoal mirror --without-access --exclude fares --once --copies 2", "must be from 1 to 1"),
@@ -148,15 +152,19 @@ fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
         let read = |it: DeleteRecordsResponse| check(it.topics[0].partitions[0].error_code, None);
         first.ask(async |client| client.call(Target::Leader("trips", 0), &request, read).await).unwrap();
     };
-    let await_trimmed = |terminal: &Terminal, end| {
-        terminal.await_words("kcat -Q -b $SHOAL_BOOTSTRAP -t trips:0:-4", &format!("offset {end}"));
+    let await_trimmed = |cluster: &Cluster, end| {
+        let partition = ListOffsetsPartition::default().with_timestamp(EARLIEST_LOCAL);
+        let topic = ListOffsetsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
+        let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
+        let ask = async |client: Client| client.call(Target::Leader("trips", 0), &request, Ok).await;
+        eventually("the local copy to go", || cluster.ask(ask).is_ok_and(|it| it.topics[0].partitions[0].offset == end));
     };
     main.run("shoal topic create trips -p 1 --set remote.storage.enable=true --set local.retention.ms=500");
     main.run("for first in 0 1000 2000; do seq $first $((first + 999)) | shoal produce trips; done");
     delete_before(1500);
-    await_trimmed(&main, 3000);
+    await_trimmed(&first, 3000);
     let mut mirror = standby.start("shoal mirror");
-    await_trimmed(&standby, 3000);
+    await_trimmed(&second, 3000);
     // The copy's last batch is in the store by now.
     drop(std::mem::replace(&mut mirror, standby.start("shoal mirror")));
     main.run("seq 3000 3999 | shoal produce trips");
