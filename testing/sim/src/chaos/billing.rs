@@ -105,6 +105,10 @@ impl Billing {
         let Self { sim, applications, outputs, others } = self;
         applications.iter().for_each(|it| it.is_stopping.set(true));
         others.into_iter().for_each(|task| sim.cancel(task));
+        // A new coordinator then hears of some transactions only from the leaders of their partitions.
+        for application in applications.iter().filter(|_| sim.roll(|dice| dice.chance(0.8))) {
+            move_a_coordinator(&sim, &application.name).await;
+        }
         let have_ended = || applications.iter().all(|it| it.runs.get() == 0);
         sim.expect(TIME_TO_REPAIR, "every request of a transaction is answered", have_ended).await;
         sim.settle().await;

@@ -323,7 +323,8 @@ impl World {
                 AbortedBatches::of(store.log(id).iter().flat_map(|log| log.aborted_within(start..end)));
             let (mut position, mut held) = (start, Vec::new());
             while position < end {
-                let batches = read(&mut store, &disk, id, position, end).unwrap_or_default();
+                // Compaction may have taken the last batch before `end`, once a later marker had come.
+                let batches = read(&mut store, &disk, id, position, Offset::MAX).unwrap_or_default();
                 let Some(last) = batches.last() else {
                     broken!(
                         Durability,
@@ -331,7 +332,8 @@ impl World {
                     )
                 };
                 position = last.header().end_offset();
-                held.extend(batches.into_iter().filter(|batch| !aborted.contains(batch.header())));
+                let is_served = |it: &Batch| it.header().base_offset() < end && !aborted.contains(it.header());
+                held.extend(batches.into_iter().filter(is_served));
             }
             let transactions = &mut self.checks.transactions;
             transactions.read(broker, partition, start, &held);
