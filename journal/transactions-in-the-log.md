@@ -64,3 +64,6 @@ Two committed transactions that went on from the same offset have billed an inpu
 
 Eleven more were caught within the first 90 seeds, and three by tests of their own. A seed means something only at one commit, and the stale offset is so rare that the twin is named as its catcher.
 No seed has a permit arrive after its transaction's marker, so only a test of the API covers that rule.
+
+Fresh seeds found the late offsets that [the coordinator's entry](transactions.md#wrong-guesses) tells of, the two gaps in retention above, and three faults of tiered reads and alarms.
+They also found one fault in the check itself. It read each replica up to an end that it had noted earlier, and took it for a loss when compaction had purged the marker just before that end. It now reads on to the next batch.
