@@ -332,7 +332,8 @@ impl World {
                     )
                 };
                 position = last.header().end_offset();
-                let is_served = |it: &Batch| it.header().base_offset() < end && !aborted.contains(it.header());
+                let is_served =
+                    |it: &Batch| it.header().base_offset() < end && !aborted.contains(it.header());
                 held.extend(batches.into_iter().filter(is_served));
             }
             let transactions = &mut self.checks.transactions;
