@@ -128,11 +128,12 @@ impl Selection {
         place: &str,
         topics: impl Iterator<Item = &'a String> + Clone,
     ) -> anyhow::Result<()> {
-        let is_lacking =
-            |name: &&String| !topics.clone().any(|it| matches(name, it));
+        let is_lacking = |name: &&String| !topics.clone().any(|it| matches(name, it));
         match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
             Some(name) => {
-                anyhow::bail!("{place} has no topic {name:?}; a topic is named in full, or by a prefix and *, and a dot is only a dot")
+                anyhow::bail!(
+                    "{place} has no topic {name:?}; a topic is named in full, or by a prefix and *, and a dot is only a dot"
+                )
             }
             None => Ok(()),
         }

@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 
-
 /// By name.
 pub type Groups = BTreeMap<String, Group>;
 /// Of the partitions whose commits are copied, by topic and index.
@@ -97,8 +96,11 @@ impl Cluster {
                 let has_members = !matches!(found.state.as_str(), "Empty" | "Dead");
                 let mut group = Group { has_members, commits: BTreeMap::new() };
                 for it in found.positions {
-                    let commit =
-                        Commit { offset: it.committed, note: it.note, is_copied: it.leader_epoch == Mirror::COPIED_COMMIT };
+                    let commit = Commit {
+                        offset: it.committed,
+                        note: it.note,
+                        is_copied: it.leader_epoch == Mirror::COPIED_COMMIT,
+                    };
                     group.commits.entry(it.topic).or_default().insert(it.partition, commit);
                 }
                 (found.name, group)

@@ -59,7 +59,8 @@ fn a_copy_with_any_flaw_is_refused_whole() {
     let sound = batches(&[0, 1]);
     let mut damaged = sound.clone();
     *damaged.last_mut().unwrap() ^= 1;
-    let many = (0..=Mirror::MOST_BATCHES as i64).flat_map(|at| NewBatch::empty().place(at, LeaderEpoch(0)).to_vec());
+    let many =
+        (0..=Mirror::MOST_BATCHES as i64).flat_map(|at| NewBatch::empty().place(at, LeaderEpoch(0)).to_vec());
     for (log_end, records, error) in [
         (0, damaged, CorruptMessage),
         (0, sound[..sound.len() - 1].to_vec(), InvalidRecord),
@@ -110,7 +111,8 @@ fn a_mirror_that_has_missed_the_promotion_moves_no_group() {
 fn nothing_is_mirrored_before_cluster_version_10() {
     let create = r#"{"ask":"mirror","change":{"Create":{"name":"t","source":"s","source_epoch":0,"partitions":1,"copies":null,"config":{}}}}"#;
     for question in [r#"{"ask":"mirrors"}"#, create] {
-        let response = Cluster::new(1).ask(0, 0, &EnvelopeRequest::default().with_request_data(question.into()));
+        let response =
+            Cluster::new(1).ask(0, 0, &EnvelopeRequest::default().with_request_data(question.into()));
         assert!(str::from_utf8(&response.response_data.unwrap()).unwrap().contains("shoal raise-version"));
     }
 }

@@ -68,9 +68,16 @@ fn python_and_java_share_a_consumer_group() {
 
 #[test]
 fn each_library_goes_on_in_a_mirror_of_its_topic() {
-    let programs: [fn() -> Command; 5] =
-        [|| java_member("consumer"), || python("classic"), franz, || Command::new(fetched("go-clients/sarama")), node];
-    std::thread::scope(|scope| programs.map(|program| scope.spawn(move || goes_on_in_a_mirror(&Program(program)))).map(drop));
+    let programs: [fn() -> Command; 5] = [
+        || java_member("consumer"),
+        || python("classic"),
+        franz,
+        || Command::new(fetched("go-clients/sarama")),
+        node,
+    ];
+    std::thread::scope(|scope| {
+        programs.map(|program| scope.spawn(move || goes_on_in_a_mirror(&Program(program)))).map(drop)
+    });
 }
 
 /// It moves before the producers, and runs through the promotion.

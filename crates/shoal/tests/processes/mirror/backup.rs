@@ -66,7 +66,8 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let before = terminal.run(look);
     // A copy learns the fate of compacted transactions from nothing but what a consumer is sent.
     let standby = Cluster::of(1);
-    let login = format!("SHOAL_FROM={} SHOAL_FROM_USER=admin SHOAL_FROM_PASSWORD={PASSWORD}", cluster.bootstrap());
+    let login =
+        format!("SHOAL_FROM={} SHOAL_FROM_USER=admin SHOAL_FROM_PASSWORD={PASSWORD}", cluster.bootstrap());
     let copy = "shoal mirror --without-access --once && shoal mirror verify --without-access";
     has(&standby.shell(&format!("export {login}; {copy}")), "Both sides are equal.");
     drop(cluster);

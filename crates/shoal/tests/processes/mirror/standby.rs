@@ -147,17 +147,21 @@ fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
     let [main, standby] = terminals(&first, &second, ["", ""]);
     let delete_before = |offset: i64| {
         let partition = DeleteRecordsPartition::default().with_offset(offset);
-        let topic = DeleteRecordsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
+        let topic =
+            DeleteRecordsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
         let request = DeleteRecordsRequest::default().with_topics(vec![topic]);
         let read = |it: DeleteRecordsResponse| check(it.topics[0].partitions[0].error_code, None);
         first.ask(async |client| client.call(Target::Leader("trips", 0), &request, read).await).unwrap();
     };
     let await_trimmed = |cluster: &Cluster, end| {
         let partition = ListOffsetsPartition::default().with_timestamp(EARLIEST_LOCAL);
-        let topic = ListOffsetsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
+        let topic =
+            ListOffsetsTopic::default().with_name(topic_name("trips")).with_partitions(vec![partition]);
         let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
         let ask = async |client: Client| client.call(Target::Leader("trips", 0), &request, Ok).await;
-        eventually("the local copy to go", || cluster.ask(ask).is_ok_and(|it| it.topics[0].partitions[0].offset == end));
+        eventually("the local copy to go", || {
+            cluster.ask(ask).is_ok_and(|it| it.topics[0].partitions[0].offset == end)
+        });
     };
     main.run("shoal topic create trips -p 1 --set remote.storage.enable=true --set local.retention.ms=500");
     main.run("for first in 0 1000 2000; do seq $first $((first + 999)) | shoal produce trips; done");
@@ -173,5 +177,8 @@ fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
     standby.says("shoal mirror verify", "Both sides are equal.");
     standby.says("shoal mirror promote", "Promoted 1 topic");
     mirror.succeeds();
-    assert_eq!(standby.run("echo 4000 | shoal produce trips 2> /dev/null\nshoal consume trips"), standby.run("seq 2500 4000"));
+    assert_eq!(
+        standby.run("echo 4000 | shoal produce trips 2> /dev/null\nshoal consume trips"),
+        standby.run("seq 2500 4000")
+    );
 }
