@@ -66,4 +66,4 @@ Eleven more were caught within the first 90 seeds, and three by tests of their o
 No seed has a permit arrive after its transaction's marker, so only a test of the API covers that rule.
 
 Fresh seeds found the late offsets that [the coordinator's entry](transactions.md#wrong-guesses) tells of, the two gaps in retention above, and three faults of tiered reads and alarms.
-They also found one fault in the check itself. It read each replica up to an end that it had noted earlier, and took it for a loss when compaction had purged the marker just before that end. It now reads on to the next batch.
+They also found one fault in the check itself. It read each replica up to an end that it had noted earlier, and took it for a loss when compaction had purged the marker just before that end. In a compacted log it now reads on to the next batch.

@@ -322,9 +322,11 @@ impl World {
             let aborted =
                 AbortedBatches::of(store.log(id).iter().flat_map(|log| log.aborted_within(start..end)));
             let (mut position, mut held) = (start, Vec::new());
+            // Compaction may have taken the last batch before `end`, once a later marker had come.
+            let is_compacted = self.checks.transactions.outputs[partition].cleanup == Cleanup::Compact;
+            let until = if is_compacted { Offset::MAX } else { end };
             while position < end {
-                // Compaction may have taken the last batch before `end`, once a later marker had come.
-                let batches = read(&mut store, &disk, id, position, Offset::MAX).unwrap_or_default();
+                let batches = read(&mut store, &disk, id, position, until).unwrap_or_default();
                 let Some(last) = batches.last() else {
                     broken!(
                         Durability,
@@ -338,7 +340,7 @@ impl World {
             }
             let transactions = &mut self.checks.transactions;
             transactions.read(broker, partition, start, &held);
-            if transactions.outputs[partition].cleanup == Cleanup::Compact {
+            if is_compacted {
                 transactions.check_table(broker, partition, &held);
             }
             self.tally.add("transactions: replicas checked", 1);
