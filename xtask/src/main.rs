@@ -42,7 +42,7 @@ name a task:
 const SEEDS: &str = "0..2000";
 /// The first whole version, as in `lab/yardstick/series.py`.
 const BASELINE: &str = "6c9468c";
-const LAST_RELEASE: &str = "d8159e0821";
+const LAST_RELEASE: &str = include_str!("../last-release.txt").trim_ascii();
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use quote::ToTokens;
 use syn::{Attribute, Fields, Item};
@@ -79,4 +80,30 @@ fn listed(attributes: &[Attribute], name: &str) -> String {
 
 fn text(tokens: &impl ToTokens) -> String {
     tokens.to_token_stream().to_string().replace(' ', "")
+}
+
+/// The test above only makes a change visible. This one forbids it, for what a release stores or sends.
+#[test]
+fn what_the_last_release_stores_and_sends_only_grows_at_its_end() {
+    let mut git = Command::new("git");
+    git.args(["show", &format!("{}:xtask/tests/layouts.txt", include_str!("../last-release.txt").trim())]);
+    let released = String::from_utf8(git.output().unwrap().stdout).unwrap();
+    let (released, present) = (encoded_parts(&released), encoded_parts(include_str!("layouts.txt")));
+    assert!(!released.is_empty(), "the last release is not in this repository's history");
+    for (name, parts) in released {
+        let is_kept = present.iter().any(|(same, now)| *same == name && now.starts_with(&parts));
+        assert!(is_kept, "{name} had {parts:#?}");
+    }
+}
+
+/// Each type, with the fields or variants that have bytes.
+fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
+    let mut types = Vec::<(&str, Vec<&str>)>::new();
+    for line in layouts.lines().filter(|line| !line.contains("serde(skip)")) {
+        match (line.strip_prefix("    "), types.last_mut()) {
+            (Some(part), Some((_, parts))) => parts.push(part),
+            _ => types.push((line, Vec::new())),
+        }
+    }
+    types
 }
