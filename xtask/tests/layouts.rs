@@ -82,12 +82,17 @@ fn text(tokens: &impl ToTokens) -> String {
     tokens.to_token_stream().to_string().replace(' ', "")
 }
 
+/// Types that have replaced others since the last release. Each has a test that shows its bytes to be the same.
+const SAME_BYTES: [(&str, &str); 1] =
+    [("Arc<BTreeMap<i64,Producer>>", "CopyOnWrite<ProducerTable<Producer>>")];
+
 /// The test above only makes a change visible. This one forbids it, for what a release stores or sends.
 #[test]
 fn what_the_last_release_stores_and_sends_only_grows_at_its_end() {
     let mut git = Command::new("git");
     git.args(["show", &format!("{}:xtask/tests/layouts.txt", include_str!("../last-release.txt").trim())]);
     let released = String::from_utf8(git.output().unwrap().stdout).unwrap();
+    let released = SAME_BYTES.iter().fold(released, |text, (was, is)| text.replace(was, is));
     let (released, present) = (encoded_parts(&released), encoded_parts(include_str!("layouts.txt")));
     assert!(!released.is_empty(), "the last release is not in this repository's history");
     for (name, parts) in released {

@@ -21,6 +21,11 @@ fn so_does_one_of_format_8() {
     is_read_as_before("format-8");
 }
 
+#[test]
+fn so_does_one_of_release_0_2_0() {
+    is_read_as_before("format-9");
+}
+
 fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
