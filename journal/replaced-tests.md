@@ -946,3 +946,17 @@ each excuse to what the run did, and not to what a broker says.
 
 **Verdict: as strict or stricter.** Every script that ran with two rounds keeps its steps, limits and assertions, and the checks of the seeds now ask what is committed, where "may be acknowledged" was enough.
 The six deleted scripts ran only with the setting. The seeds draw one number fewer, so each tells another story. (An independent check, by reading `cef8f72d`.)
+
+## When I/O threads replaced loans
+
+[Loans are gone](io-threads.md), and so is the B-tree of producers. No fault test changed.
+
+| Test | Now |
+|---|---|
+| The rules for clients while their connections are lent | The same eleven and one more, with an I/O thread. One of them now takes further turns after its close, since the connection must first come back. |
+| A request that arrives after a socket thread has read; a client that is closed while it is lent | Order while threads come and go, with 1,600 requests; the same close. |
+| A link that is lent | A link that moves, with frames both ways. |
+| An old loan leaves the parsing to the data thread | Deleted with loans. Its successor, the short allowance after a wait of 20 ms, has no test. |
+| `no_hash_decides_where_a_producer_is_kept` | 100,000 ids that collide take eight places, and the rest lie in a B-tree. The case on real processes is unchanged. |
+
+**Verdict:** not yet checked.

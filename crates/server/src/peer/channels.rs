@@ -246,6 +246,11 @@ impl Channels {
         (!self.active.is_empty()).then_some(Moment::START)
     }
 
+    /// For an owner that has no other reason to turn while a peer does not read.
+    pub fn next_look_at_windows(&self) -> Option<Moment> {
+        self.open.values().any(|open| open.is_sending).then_some(self.minded_at + MIND_WINDOWS_EVERY)
+    }
+
     fn activate(&mut self, id: u64) -> Option<&mut Channel> {
         let open = self.open.get_mut(&id)?;
         if !mem::replace(&mut open.is_active, true) {

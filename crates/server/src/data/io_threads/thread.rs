@@ -70,7 +70,7 @@ impl IoThread {
         crate::recycling::begin_on_this_thread();
         let (mut cpu, mut published_at) = (Duration::ZERO, Moment::START);
         loop {
-            let began = self.turn(self.deadline(), &mut report);
+            let began = self.turn(self.deadline().or_else(|| self.links.next_look_at_windows()), &mut report);
             if began - published_at >= PUBLISH_CPU_EVERY {
                 let before = std::mem::replace(&mut cpu, clock::thread_cpu());
                 cpu_nanos.fetch_add((cpu - before).as_nanos() as u64, Ordering::Relaxed);
