@@ -1,5 +1,7 @@
 //! Connections that are on an I/O thread, or on their way, when something happens to them.
 
+use std::collections::VecDeque;
+
 use shoal_node::{LinkId, Socket};
 
 use super::*;
@@ -58,12 +60,15 @@ fn requests_and_replies_keep_their_order_while_threads_come_and_go() {
     let mut broker = Broker::new();
     let mut clients = [(); 4].map(|()| broker.connect(&[]));
     let (mut answered, mut turns_away) = ([0_u32; 4], 0);
+    // Each write is answered three turns late, so some answers find their connection on its way.
+    let mut late = VecDeque::from([vec![], vec![], vec![]]);
     for round in 0..400 {
         broker.threads.employ([1, 2, 0, 2, 1, 0][round / 11 % 6]);
         clients.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
         loop {
             broker.turn();
-            for seen in std::mem::take(&mut broker.seen) {
+            late.push_back(std::mem::take(&mut broker.seen));
+            for seen in late.pop_front().unwrap() {
                 let at = clients.iter().position(|&(_, id)| seen == Seen::Produce(id)).unwrap();
                 broker.reply(clients[at].1, answered[at].to_be_bytes().to_vec());
                 answered[at] += 1;
@@ -80,6 +85,7 @@ fn requests_and_replies_keep_their_order_while_threads_come_and_go() {
         Vec::from_iter((0..400).flat_map(|number: u32| [length_prefix(4), number.to_be_bytes()]).flatten());
     for (mut socket, _) in clients {
         let mut replies = vec![0; expected.len()];
+        socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         socket.read_exact(&mut replies).unwrap();
         assert_eq!(replies, expected);
     }
