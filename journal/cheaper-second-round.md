@@ -70,3 +70,21 @@ Neither of these was built:
 
 - **Syncing on the data thread** would give about 0.78. [A thread that can wait for a hung disk](less-for-each-message.md#what-lost) cannot refuse writes.
 - **Followers that tell each other of their syncs** would save half a round trip, so about 0.83 between zones and nothing on loopback. A follower would have to know every replica that its leader waits for, including one that is just joining, and each write would take two more packets.
+
+## With nine brokers
+
+**The beat of 1 ms was not timed on the yardstick as it was built,** nor on `rack-loss-stock`, `machine-loss`, `rolling` or `herd`. These are all the runs that there were: `steady` for 12 s after a warm-up of 15 s, once each.
+"Stolen" is how long the cores waited for the host, in that run and its neighbour together.
+
+| | Median, p99, ms | CPU a message, µs | Memory, MB | Stolen, s |
+|---|--:|--:|--:|--:|
+| cfeff3c | 16.1, 25.5 | 112 | 112 | 4 |
+| A beat of 1.5 ms | 16.9, 29.7 | 113 | 115 | 4 |
+| 1 ms, with trickles every four turns | 15.9, 31.5 | 130 | 121 | 31 |
+| 1.5 ms, in three kinds of halves | 14.8, 29.5; 17.6, 27.0; 15.1, 27.5 | 124; 119; 121 | 117; 107; 116 | 31; 5; 5 |
+| 1 ms, in halves | 12.4, 26.1 | 137 | 113 | 1 |
+| cfeff3c, on another machine | 16.1, 24.6 | 114 | 106 | 50 |
+| 0.7 ms, there | 13.8, 35.7 | 136 | 106 | 50 |
+
+So a shorter beat lowers the median there too, but shows no gain in the p99, and 1 ms probably costs about a tenth more CPU than cfeff3c. The load keeps its own cores 88% busy throughout.
+One `rack-loss-stock` at 0.7 ms had a p99 of 161 ms, with 278 s stolen, and says nothing. Its goal of 0.4 times is about 14 ms, which is below the calm median.
