@@ -69,15 +69,20 @@ impl Mirror {
     /// As far as both sides reach.
     pub(crate) async fn compare(&self, plan: &Plan, keys: &[Key]) -> Result<Verdict> {
         let sides = [self.source.clone(), self.target.clone()];
-        let compare = |key: &Key| {
+        // The copy is asked first, since it follows the source.
+        let ours = partition::extents(&self.target, keys).await?;
+        let extents = partition::extents(&self.source, keys).await?.into_iter().zip(ours).map(<[_; 2]>::from);
+        let compare = |(key, extents): (&Key, _)| {
             let (topic, copy) = &plan.copies[&key.topic.text];
             let rules =
                 partition::Rules { is_compacted: topic.is_compacted(), is_promoted: copy.mirror.is_promoted };
             let (sides, key) = (sides.clone(), key.clone());
-            async move { tokio::spawn(partition::compare(sides, key, rules)).await.expect("no task panics") }
+            async move {
+                tokio::spawn(partition::compare(sides, key, extents, rules)).await.expect("no task panics")
+            }
         };
         let mut verdict = Verdict::default();
-        for (key, compared) in keys.iter().zip(crate::at_once(keys, compare).await) {
+        for (key, compared) in keys.iter().zip(crate::at_once(keys.iter().zip(extents), compare).await) {
             let compared = compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
             verdict.records += compared.records;
             verdict
@@ -102,11 +107,8 @@ impl Mirror {
                     let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else {
                         continue;
                     };
-                    let is_right = ours.is_some_and(|ours| match first == last {
-                        true => (ours.offset, &ours.note) == (last.offset, &last.note),
-                        false => (first.offset.min(last.offset)..=first.offset.max(last.offset))
-                            .contains(&ours.offset),
-                    });
+                    let between = first.offset.min(last.offset)..=first.offset.max(last.offset);
+                    let is_right = ours.is_some_and(|ours| between.contains(&ours.offset));
                     count += 1;
                     differences.extend((!is_right).then(|| {
                         let ours = ours.map_or("nothing".to_owned(), |it| it.offset.to_string());
