@@ -23,6 +23,9 @@ Two things about compaction were not in the first plan:
 One folder takes one cluster's backups. Otherwise the hourly job would back up the new, empty cluster before the restore, that backup would be the newest, and
 `--keep` would go on to delete the good ones.
 
+An independent trial found that a job with `--topics` and `--keep` deleted the whole backups in the same folder, which is now refused. It also found that a store which takes no writes
+was not named for 45 s, and that a folder with credentials was open to every user of the machine.
+
 ## What it does not give
 
 Partitions end at different instants. A cut that keeps every transaction whole would need the coordinators' word on which markers belong together. Waiting

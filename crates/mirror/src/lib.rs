@@ -21,7 +21,7 @@ pub use backup::{Reach, Store, Summary};
 pub use catalog::Selection;
 pub use cluster::Cluster;
 pub use flow::Progress;
-pub use mirror::{Mirror, News, TopicStatus, status};
+pub use mirror::{Mirror, News, TopicStatus, first_and_count, status};
 pub use plan::{Options, Preview};
 pub use promote::promote_by_force;
 pub use verify::Verdict;

@@ -169,18 +169,9 @@ impl Mirror {
             }
         };
         let reporting = async {
-            let mut told = BTreeSet::new();
             loop {
                 sleep(BETWEEN_REPORTS).await;
-                let progress = flow.progress();
-                let troubles = progress.troubles.iter();
-                warn(
-                    &mut told,
-                    troubles
-                        .map(|(words, keys)| format!("{}: {words}", first_and_count(&keys[0], keys.len())))
-                        .collect(),
-                );
-                report.borrow_mut()(News::Progress(progress));
+                report.borrow_mut()(News::Progress(flow.progress()));
             }
         };
         tokio::select! {
@@ -279,6 +270,6 @@ impl Pace {
 }
 
 /// "orders-7", "orders-7 and 2 more".
-pub(crate) fn first_and_count(first: &impl Display, all: usize) -> String {
+pub fn first_and_count(first: &impl Display, all: usize) -> String {
     if all > 1 { format!("{first} and {} more", number(all - 1)) } else { first.to_string() }
 }

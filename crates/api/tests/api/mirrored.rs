@@ -1,14 +1,15 @@
 //! A mirrored topic, and the mirror's writes.
 
-use shoal_base::{LeaderEpoch, NewBatch};
+use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence, Skip};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::{EnvelopeRequest, ProduceRequest};
-use shoal_metadata::{MIRROR_TAG, Mirror, Operation, Record, ResourceKind};
+use shoal_records::{Codec, marker_batch};
+use shoal_metadata::{ElectionHistory, MIRROR_TAG, Mirror, Operation, Record, ResourceKind};
 
 use crate::cluster::{Cluster, TOPIC, partition};
 use crate::groups;
 use crate::locked::allowing;
-use crate::requests::{fetch, fetched, produce, small};
+use crate::requests::{batch, fetch, fetched, produce, small};
 
 fn mirrored(is_promoted: bool) -> Record {
     let mirror = Mirror { source: "elsewhere".into(), first_epoch: LeaderEpoch(0), is_promoted };
@@ -115,4 +116,36 @@ fn nothing_is_mirrored_before_cluster_version_10() {
             Cluster::new(1).ask(0, 0, &EnvelopeRequest::default().with_request_data(question.into()));
         assert!(str::from_utf8(&response.response_data.unwrap()).unwrap().contains("shoal raise-version"));
     }
+}
+
+/// See journal/bugs/copy-lacks-a-marker-that-was-given-up.md.
+#[test]
+#[should_panic(expected = "the copy serves other committed records")]
+fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
+    let producer = ProducerEpoch { id: 7, epoch: 0 };
+    let log = [false, true].into_iter().zip(0..).flat_map(|(commits, first)| {
+        let mut record = batch(&[1], 1, Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
+        record.set_transactional();
+        [record, marker_batch(Marker { producer, number: first as u64 + 1, commits, coordinator_epoch: 0 }, 1)]
+    });
+    let with = |records: &[u8]| {
+        let mut cluster = Cluster::new(1).upgraded();
+        cluster.commit([mirrored(false)]);
+        assert_eq!(outcome(&mut cluster, &copy_of(0, records)), None);
+        cluster
+    };
+    let mut source = with(&Vec::from_iter(log.zip(0..).flat_map(|(it, at)| it.place(at, LeaderEpoch(0)).to_vec())));
+    let mut history = ElectionHistory::default();
+    history.add_skip(Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch::LAST });
+    source.commit([Record::ElectionHistoryChanged(partition(0), history.into())]);
+
+    let served = source.ask(0, 13, &fetch(&[(0, 0)])).responses.remove(0).partitions.remove(0).records.unwrap();
+    let has_aborted_record = |cluster: &mut Cluster| {
+        let mut response = cluster.ask(0, 13, &fetch(&[(0, 0)]).with_isolation_level(1));
+        let mut records = response.responses.remove(0).partitions.remove(0).records.unwrap();
+        let first = Batch::split_from(&mut records).unwrap();
+        first.header().base_offset() == 0 && first.header().record_count() > 0
+    };
+    assert!(!has_aborted_record(&mut source));
+    assert!(!has_aborted_record(&mut with(&served)), "the copy serves other committed records");
 }

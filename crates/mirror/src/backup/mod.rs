@@ -139,7 +139,7 @@ impl Store {
         let flow = Flow::start(source, writer.clone());
         flow.copy(keys.into_iter().zip(ends.into_iter().map(Some)));
         let copying = flow.finish(|progress| report(News::Progress(progress))).await;
-        copying.context("no backup was made; if the cluster has lost records since the last, add --full")?;
+        copying.context("no backup was made")?;
         let manifest = writer.manifest().clone();
         self.check_objects(&manifest, &Selection::default()).await.context("no backup was made")?;
         self.write(&manifest).await.map(|()| Summary::of(&manifest, &Selection::default()))

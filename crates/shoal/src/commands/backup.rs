@@ -1,6 +1,8 @@
 //! `shoal backup` and `shoal restore`: a whole cluster into an object store while it runs, and out of it into a new one.
 
+use std::fs::DirBuilder;
 use std::num::NonZero;
+use std::os::unix::fs::DirBuilderExt;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -66,11 +68,16 @@ pub struct RestoreArgs {
 }
 
 pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: BackupArgs) -> Result<()> {
-    let store = Store::open(&to.context("name a folder or a bucket with --to")?)?;
+    let to = to.context("name a folder or a bucket with --to")?;
+    let (store, to) = (Store::open(&to)?, to.trim());
     if let Some(Action::List) = action {
         return connect.run_unchecked(async |_| format.show(&store.list().await?, |all| list(all)));
     }
     connect.run_in_parallel(async |client| {
+        // A backup holds every record, and the users' credentials.
+        if let Some(folder) = to.strip_prefix("file://").or(Some(to).filter(|to| !to.contains("://"))) {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| format!("cannot make {folder}"))?;
+        }
         let (source, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
         let summary =
             store.back_up(source, &scope.options(None), full, |news: News| meter.tell(&news)).await?;

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use shoal_metadata::words::{count, number};
-use shoal_mirror::{News, Options, Preview, Progress, Selection};
+use shoal_mirror::{News, Options, Preview, Progress, Selection, first_and_count};
 
 use crate::print::Format;
 
@@ -94,6 +94,11 @@ impl Meter {
                 if progress.missed > self.latest.missed {
                     let missed = count((progress.missed - self.latest.missed) as usize, "offset");
                     self.tell(&News::Warning(format!("the source deleted {missed} before they were copied")));
+                }
+                for (trouble, partitions) in &progress.troubles {
+                    if !self.latest.troubles.contains_key(trouble) {
+                        self.tell(&News::Warning(format!("{}: {trouble}", first_and_count(&partitions[0], partitions.len()))));
+                    }
                 }
                 let words = self.in_words(progress);
                 self.latest = progress.clone();

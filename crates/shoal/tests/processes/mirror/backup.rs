@@ -143,6 +143,7 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     terminal.run("seq 101 200 | shoal produce trips\nshoal group seek dispatch trips 150\nshoal backup");
     terminal.says("seq 201 300 | shoal produce trips\nshoal backup --keep 2", "Deleted 1 older backup");
     assert_eq!(objects().lines().count(), 3);
+    terminal.says("stat -c %a store", "700");
 
     terminal.refuses("shoal restore --topics trips", "exists here already");
     terminal.run("shoal topic delete trips --yes");
@@ -156,10 +157,10 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     terminal.run("shoal topic delete trips --yes");
     let second = objects().lines().nth(1).unwrap().to_owned();
     terminal.run(&format!("cp {second} sound\nprintf X | dd of={second} bs=1 seek=5 conv=notrunc"));
-    has(
-        &terminal.start("shoal restore --topics trips").fails(),
-        &format!("{} is damaged", &second["store/".len()..]),
-    );
+    let damaged = format!("trips-0: the object {} is damaged", &second["store/".len()..]);
+    let told = terminal.start("shoal restore --topics trips").fails();
+    has(&told, &format!("warning: {damaged}"));
+    has(&told, &format!("error: cannot copy {damaged}"));
     terminal.refuses("echo early | shoal produce trips", "shoal mirror promote");
     terminal.refuses(&format!("rm {second}\nshoal restore --topics trips"), "is missing");
     terminal.run(&format!("cp sound {second}\nshoal restore --topics trips"));
