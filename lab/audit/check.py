@@ -98,6 +98,7 @@ def describe(history):
     print(f"the flood: {sum(rates)} records, a second {median(rates):.0f} in the median and {max(rates)} at most; "
           f"writers' batches averaged {sorted(round(note['bytes'], 0) for note in history.notes['batches'])} bytes")
     print(f"seconds in which a broker's thread had work for 90% of the time: {tally(note['thread'] for note in busy) or 'none'}")
+    print(f"seconds in which a broker's I/O threads had work: {sum(note['has_io_threads'] for note in history.notes['busiest'])}")
     print(f"compaction left {sum(len(note['reads']) for note in history.notes['keyed reads'])} records "
           f"of {sum(len(note['writes']) for note in history.notes['keyed writes'])}")
     print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'fetch', 'commit', 'committed', 'create'))}")

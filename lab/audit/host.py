@@ -121,7 +121,8 @@ class Host:
         time.sleep(1)
         used = [(seconds - before[thread], thread[1]) for thread, seconds in self.broker.thread_times().items() if thread in before]
         seconds, name = max(used, default=(0, None))
-        self.recorder.note("busiest", broker=self.run.id, thread=name, share=round(seconds / (time.time() - began), 2))
+        self.recorder.note("busiest", broker=self.run.id, thread=name, share=round(seconds / (time.time() - began), 2),
+                           has_io_threads=any(seconds > 0.05 and name == "sockets" for seconds, name in used))
 
     def follow_schedule(self):
         with ThreadPoolExecutor(8) as pool:
