@@ -924,14 +924,6 @@ with its old faults and no added pause. The case and the two scripts of the four
 |---|---|---|
 | The seeds' audit of a promoted topic | It read every replica's disk, and seed 386 failed on a follower whose segment the run had rotted and nobody had read. It now skips disks that the run has rotted, and also reads the whole log through Fetch. That reading may end before batches that compaction has emptied. | The test was wrong, since damage is found only by reading. The excuse is tied to the run's own fault, and the reading is a new demand. A rotted disk's other records go unchecked. (An independent check, by reading.) |
 
-## What we learnt
-
-Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
-system learns to survive something, look at every test that relies on that thing going wrong.
-
-The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
-each excuse to what the run did, and not to what a broker says.
-
 ## After one round was removed
 
 [One round is gone](one-round.md#why-it-was-removed), and so are the runs that turned it on. No run under the defaults has changed.
@@ -959,4 +951,19 @@ The six deleted scripts ran only with the setting. The seeds draw one number few
 | An old loan leaves the parsing to the data thread | Deleted with loans. Its successor, the short allowance after a wait of 20 ms, has no test. |
 | `no_hash_decides_where_a_producer_is_kept` | 100,000 ids that collide take eight places, and the rest lie in a B-tree. The case on real processes is unchanged. |
 
-**Verdict:** not yet checked.
+**Verdict:** the first three are as strict or stricter. The last makes the same demand, a bounded cost for chosen ids, of another design, and adds a twin. **The fourth is weaker:** the allowance has no test.
+The race of a request that arrives just after a read is now met only in passing. (An independent check, by reading.)
+
+## Transactions in the seeds
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The audit of each replica | Seed 60340 took a gap for a loss: compaction had purged the last marker before the noted end. A compacted log is now read past that end. | The test was wrong. At first every log was read so, which would have passed a hole at the end of an uncompacted one. **Restored.** For a compacted one the check of each key's value is unchanged. (An independent check, by reading.) |
+
+## What we learnt
+
+Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
+system learns to survive something, look at every test that relies on that thing going wrong.
+
+The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
+each excuse to what the run did, and not to what a broker says.
