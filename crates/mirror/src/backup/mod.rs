@@ -109,6 +109,12 @@ impl Store {
         if last.as_ref().is_some_and(|last| last.catalog.cluster != catalog.cluster) {
             bail!("{self} has the backups of another cluster; give each cluster a folder of its own");
         }
+        let mut last_topics = last.iter().flat_map(|last| last.logs.keys());
+        if let Some(topic) = last_topics.find(|topic| !options.selection.has(topic)) {
+            bail!(
+                "the last backup in {self} has topic {topic}, which this one would leave out; give each choice of topics a folder of its own"
+            );
+        }
         if catalog.access.iter().flat_map(|access| access.users.values()).any(Vec::is_empty) {
             bail!(
                 "only a super user of Shoal can read the users' credentials; log in as one, or add --without-access"

@@ -142,6 +142,7 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     );
     terminal.run("seq 101 200 | shoal produce trips\nshoal group seek dispatch trips 150\nshoal backup");
     terminal.says("seq 201 300 | shoal produce trips\nshoal backup --keep 2", "Deleted 1 older backup");
+    terminal.refuses("shoal backup --topics fares --keep 1", "which this one would leave out");
     assert_eq!(objects().lines().count(), 3);
 
     terminal.refuses("shoal restore --topics trips", "exists here already");
