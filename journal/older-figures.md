@@ -55,3 +55,43 @@ These were missed at `06c5daa`. The goals without such a comparison are in [the 
 | [150 brokers with nothing wrong](../docs/scale.md#150-brokers-for-ten-minutes): the p99, against `02ccf13` | No worse | 42 against 26 ms, with 53% more CPU |
 | [Heavy producers](scheduler.md#three-runs-in-turn) of one-record batches near the capacity: the p99, against `02ccf13` | No worse | 58 to 95 against 36 to 73 ms |
 | The scheduler and the judgement of health | Less code than before | No less |
+
+## Stock clients through a loss of power
+
+The longest wait in seconds, without TLS and with it, on a busy machine. Each figure is the worst of six clients in two or three runs.
+
+| Set-up | Client | Busy producer | Quiet | Synchronous | Busy consumer | Quiet | Synchronous | One partition |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| **Routed, with the hook** | Java | 0.8, 0.6 | 0.7, 0.2 | 0.4, 0.5 | 0.4, 0.4 | 0.3, 0.3 | 0.7, 0.5 | 1.2, 0.6 |
+|  | librdkafka | 0.9, 0.5 | 1.6, 1.3 | 0.6, 1.0 | 1.1, 0.6 | 1.0, 0.3 | 1.4, 1.2 | 2.7, 1.1 |
+|  | franz-go | 0.8, 0.7 | 0.3, 1.0 | 0.6, 0.7 | 1.0, 1.1 | 1.5, 1.0 | 1.2, 2.0 | 2.2, 0.6 |
+|  | Sarama | 0.6, 0.4 | 1.3, 0.2 | 0.6, 0.5 | 3.0, 3.0 | 2.7, 2.7 | 3.0, 2.9 | 2.5, 2.4 |
+| **One segment** | Java | 0.5, 0.6 | 0.0, 0.4 | 0.6, 0.6 | 0.3, 0.8 | 0.3, 0.6 | 0.4, 1.0 | 0.6, 1.2 |
+|  | librdkafka | 1.2, 0.9 | 1.3, 0.9 | 0.5, 0.9 | 0.6, 1.2 | 0.4, 1.4 | 1.2, 1.4 | 1.8, 2.3 |
+|  | franz-go | 1.1, 1.1 | 0.8, 1.1 | 1.2, 1.2 | 1.0, 2.3 | 0.4, 1.1 | 0.5, 1.9 | 0.9, 1.2 |
+|  | Sarama | 0.4, 0.6 | 0.2, 0.2 | 0.5, 0.6 | 2.8, 2.9 | 2.6, 3.1 | 2.9, 3.2 | 2.4, 2.4 |
+| **Behind NAT** | Java | 0.7, 0.4 | 0.1, 0.1 | 0.7, 0.4 | 0.7, 0.4 | 0.4, 0.3 | 0.8, 0.6 | 0.9, 0.5 |
+|  | librdkafka | 0.8, 0.5 | 1.1, 0.4 | 0.7, 0.5 | 0.5, 0.8 | 0.8, 0.8 | 1.3, 1.3 | 2.6, 2.6 |
+|  | franz-go | 0.7, 0.4 | 1.7, 0.8 | 1.3, 0.7 | 1.8, 0.6 | 0.6, 0.6 | 1.9, 2.2 | 0.6, 1.0 |
+|  | Sarama | 0.5, 0.4 | 0.3, 0.1 | 0.5, 0.4 | 3.0, 2.8 | 2.9, 2.9 | 2.9, 3.1 | 2.4, 2.5 |
+| **Behind HAProxy** | Java | 0.6, 0.8 | 0.4, 0.4 | 0.6, 0.6 | 0.4, 0.7 | 0.2, 0.5 | 0.6, 1.1 | 0.6, 1.3 |
+|  | librdkafka | 1.0, 1.1 | 0.2, 0.5 | 0.7, 1.0 | 1.2, 1.3 | 0.3, 0.9 | 1.3, 1.2 | 2.0, 2.2 |
+|  | franz-go | 2.1, 2.0 | 0.9, 1.0 | 0.7, 3.0 | 0.8, 2.1 | 0.3, 0.8 | 1.2, 1.1 | 1.1, 1.1 |
+|  | Sarama | 0.6, 0.7 | 0.1, 1.1 | 0.6, 0.7 | 2.9, 3.2 | 2.4, 3.0 | 3.0, 2.9 | 2.4, 2.8 |
+
+Our goal was 3 s, and 5 s behind the proxy. Sarama's consumers miss the first by up to 0.2 s, since they pause for two seconds whenever a leader moves.
+
+**The table leaves out five of the 24 runs,** in which further runs and other work had saturated the cores: the load average was 190 or more, and the producers
+that feed the consumers waited 2 s or more. We drew that line after seeing the results. The five were routed with and without TLS, on one segment,
+behind NAT with TLS, and behind the proxy. They miss the goal widely:
+
+| Producers, consumers; in seconds | Java | librdkafka | franz-go | Sarama |
+|---|--:|--:|--:|--:|
+| The five saturated runs | 4.2, 8.1 | 3.0, 4.3 | 4.9, 6.8 | 4.1, 20 |
+
+These tables are older than three changes: shorter polls for Sarama, tickles for the youngest connections, and a proxy that passes a fenced broker's callers on. [The journal](telling-clients.md) has
+side-by-side runs of the first and the last, in which Sarama's consumers went from 3.4 to 2.8 s. At a load average of 160 its synchronous consumers still waited 11 to 13 s, which fails all three of CI's runs of this rig.
+One run with two members in each group, on as busy a machine, gave Sarama's consumers 8.4 s and the other libraries at most 2.5 s.
+
+In all 24 runs no client threw, every acknowledged record was read back, and every consumer read every record. The idempotent producers, Java's and
+franz-go's, wrote nothing twice. Those of librdkafka and Sarama wrote up to 3 records twice in a run, and up to 46 in a saturated one.

@@ -915,7 +915,7 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | **Weaker** by that case, as promise 5 requires: the leader came at the price of a silent loss. The excuse needs both the metadata's word and a fault of the run on that disk. (An independent check, by reading.) |
+| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | **Weaker** by that case, as promise 5 requires: the leader came at the price of a silent loss. The excuse needs both the metadata's word and a fault of the run on that disk. (An independent check, by reading.) A second check agrees, but finds the excuse wider than that: the fault may be any earlier wipe, damage or restore of either of that broker's disks. So no seed would notice a needless wait after a clean stop or `shoal adopt`. A script holds the first, and tests on real processes hold `--moved`. It hides no loss. All were also [tried by hand](a-new-user.md#copied-folders). |
 | The seeds' disaster of copied logs | Every acknowledged record that is no longer served now needs an alarm. Before, only one that a disk still knew to be committed did. | Stricter. (An independent check, by reading.) |
 
 ## Mirrored topics
