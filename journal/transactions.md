@@ -49,6 +49,26 @@ Groups had loading, replication and failover mixed with their own rules. `crates
 
 Each of twelve rules breaks a promise when it is switched off. The model has no groups, no second producer, and no end of epochs.
 
+## The figures
+
+Three runs each, in turn, on a quiet 32-core machine. [The guide](../docs/transactions.md#speed) has the stock settings, at `fa323357`. Kafka's Java took 106 ms a commit there, which is mostly sleep. That seemed no fair rival,
+so these, at `e4108286`, have every retry after 1 ms, in the clients and in Kafka's brokers.
+
+| Commits a second | Shoal | Kafka | Worst over best |
+|---|--:|--:|--:|
+| Java | 214, 284, 269 | 41, 45, 47 | 4.6 |
+| librdkafka | 137, 157, 167 | 18.5, 18.8, 18.5 | 7.3 |
+| Java, zones 2 ms apart | 60, 63, 67 | 19, 20, 19 | 3.0 |
+| librdkafka, zones 2 ms apart | 41, 43, 45 | 15, 16, 15 | 2.6 |
+
+Why librdkafka takes 53 ms on Kafka whatever its backoff was not found out. The runs lasted 4 s after 4 s, which is short for a JVM.
+
+Between zones a synced write takes 5.8 ms. Two and the leader's question make 13.6 ms, against 15.3 measured. Three and the question make 19.4, against 23.3.
+The gain of each removed write was not measured by itself. The two flows differ by one write, and by 8 ms between zones.
+
+Transactions of 100 ms cost 0.6, 5.6 and 3.4% of the throughput in turns of 1 s, and 1.2, -1.0 and -0.5% in turns of 2 s. Kafka's cost 14.8, 0.9 and 2.7%, at under half the rate.
+A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 to 28 s are its clients' time-outs, since it has no floating addresses. Producers without transactions were not timed before and after.
+
 ## Wrong guesses
 
 - That a deposed coordinator could answer AddPartitionsToTxn from memory, as it gives permits. It does not know of the marker that its successor has under way, so the next write joins the last transaction.
@@ -56,3 +76,5 @@ Each of twelve rules breaks a promise when it is switched off. The model has no 
 - That guarding EndTxn and the two additions against late requests was enough. The simulator found, in 2 seeds of 100, a late TxnOffsetCommit of the explicit flow that landed in a later transaction and moved
   the offset back. The group's coordinator now has the same rule about connections (`groups/src/producer_connections.rs`).
 - That groups could take unconfirmed permits too. They keep no number once a marker has ended their offsets, so a late permit would reopen them. Theirs are confirmed.
+- That refusing writes keeps a transaction out of a mirrored topic. In the explicit flow a partition gets a marker once it is added, written to or not, and that would have taken an offset of the source's.
+- That the test of Kafka Streams could fail. With aborts planted to commit, it passed: Streams held its records back until each commit, so no kill found any in the log. It now sends at once, and fails with that bug.
