@@ -3,8 +3,8 @@
 use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence, Skip};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::{EnvelopeRequest, ProduceRequest};
-use shoal_records::{Codec, marker_batch};
 use shoal_metadata::{ElectionHistory, MIRROR_TAG, Mirror, Operation, Record, ResourceKind};
+use shoal_records::{Codec, marker_batch};
 
 use crate::cluster::{Cluster, TOPIC, partition};
 use crate::groups;
@@ -124,9 +124,13 @@ fn nothing_is_mirrored_before_cluster_version_10() {
 fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
     let producer = ProducerEpoch { id: 7, epoch: 0 };
     let log = [false, true].into_iter().zip(0..).flat_map(|(commits, first)| {
-        let mut record = batch(&[1], 1, Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
+        let mut record =
+            batch(&[1], 1, Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
         record.set_transactional();
-        [record, marker_batch(Marker { producer, number: first as u64 + 1, commits, coordinator_epoch: 0 }, 1)]
+        [
+            record,
+            marker_batch(Marker { producer, number: first as u64 + 1, commits, coordinator_epoch: 0 }, 1),
+        ]
     });
     let with = |records: &[u8]| {
         let mut cluster = Cluster::new(1).upgraded();
@@ -134,12 +138,14 @@ fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
         assert_eq!(outcome(&mut cluster, &copy_of(0, records)), None);
         cluster
     };
-    let mut source = with(&Vec::from_iter(log.zip(0..).flat_map(|(it, at)| it.place(at, LeaderEpoch(0)).to_vec())));
+    let mut source =
+        with(&Vec::from_iter(log.zip(0..).flat_map(|(it, at)| it.place(at, LeaderEpoch(0)).to_vec())));
     let mut history = ElectionHistory::default();
     history.add_skip(Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch::LAST });
     source.commit([Record::ElectionHistoryChanged(partition(0), history.into())]);
 
-    let served = source.ask(0, 13, &fetch(&[(0, 0)])).responses.remove(0).partitions.remove(0).records.unwrap();
+    let served =
+        source.ask(0, 13, &fetch(&[(0, 0)])).responses.remove(0).partitions.remove(0).records.unwrap();
     let has_aborted_record = |cluster: &mut Cluster| {
         let mut response = cluster.ask(0, 13, &fetch(&[(0, 0)]).with_isolation_level(1));
         let mut records = response.responses.remove(0).partitions.remove(0).records.unwrap();

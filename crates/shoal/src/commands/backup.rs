@@ -76,7 +76,11 @@ pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: Ba
     connect.run_in_parallel(async |client| {
         // A backup holds every record, and the users' credentials.
         if let Some(folder) = to.strip_prefix("file://").or(Some(to).filter(|to| !to.contains("://"))) {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| format!("cannot make {folder}"))?;
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(folder)
+                .with_context(|| format!("cannot make {folder}"))?;
         }
         let (source, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
         let summary =

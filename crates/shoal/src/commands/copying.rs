@@ -97,7 +97,10 @@ impl Meter {
                 }
                 for (trouble, partitions) in &progress.troubles {
                     if !self.latest.troubles.contains_key(trouble) {
-                        self.tell(&News::Warning(format!("{}: {trouble}", first_and_count(&partitions[0], partitions.len()))));
+                        self.tell(&News::Warning(format!(
+                            "{}: {trouble}",
+                            first_and_count(&partitions[0], partitions.len())
+                        )));
                     }
                 }
                 let words = self.in_words(progress);

@@ -59,7 +59,8 @@ fn records_commits_and_configs_are_moved_out_of_each() {
         mirror.succeeds();
         let look = "kcat -q -b $SHOAL_BOOTSTRAP -C -e -t trips -f '%p %o %T %k %s\\n' | sort";
         assert_eq!((new.run(look).lines().count(), new.run(look)), (6000, old.run(look)));
-        let commits = "group describe dispatch --json | grep -o '\"partition\":[0-9]*,\"committed\":[1-9][0-9]*'";
+        let commits =
+            "group describe dispatch --json | grep -o '\"partition\":[0-9]*,\"committed\":[1-9][0-9]*'";
         assert_eq!(new.run(&format!("shoal {commits}")), old.run(&format!("old {commits}")));
         new.says("shoal topic settings trips | grep ^retention.ms", "86400000");
     }
