@@ -915,7 +915,7 @@ with its old faults and no added pause. The case and the two scripts of the four
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | **Weaker** by that case, as promise 5 requires: the leader came at the price of a silent loss. The excuse needs both the metadata's word and a fault of the run on that disk. (An independent check, by reading.) |
+| The seeds' 15 s for a new leader | A partition whose in-sync logs are all [unexplained copies](bugs/copied-logs-pass-for-moved.md) may now wait for an override, as one whose disks have all gone back may. The excuse holds only if the run has restored those disks. | **Weaker** by that case, as promise 5 requires: the leader came at the price of a silent loss. The excuse needs both the metadata's word and a fault of the run on that disk. (An independent check, by reading.) A second check agrees, but finds the excuse wider than that: the fault may be any earlier wipe, damage or restore of either of that broker's disks. So no seed would notice a needless wait after a clean stop or `shoal adopt`. A script holds the first, and tests on real processes hold `--moved`. It hides no loss. All were also [tried by hand](a-new-user.md#copied-folders). |
 | The seeds' disaster of copied logs | Every acknowledged record that is no longer served now needs an alarm. Before, only one that a disk still knew to be committed did. | Stricter. (An independent check, by reading.) |
 
 ## Mirrored topics
@@ -923,14 +923,6 @@ with its old faults and no added pause. The case and the two scripts of the four
 | Test | Change, and why | Verdict |
 |---|---|---|
 | The seeds' audit of a promoted topic | It read every replica's disk, and seed 386 failed on a follower whose segment the run had rotted and nobody had read. It now skips disks that the run has rotted, and also reads the whole log through Fetch. That reading may end before batches that compaction has emptied. | The test was wrong, since damage is found only by reading. The excuse is tied to the run's own fault, and the reading is a new demand. A rotted disk's other records go unchecked. (An independent check, by reading.) |
-
-## What we learnt
-
-Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
-system learns to survive something, look at every test that relies on that thing going wrong.
-
-The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
-each excuse to what the run did, and not to what a broker says.
 
 ## After one round was removed
 
@@ -946,3 +938,32 @@ each excuse to what the run did, and not to what a broker says.
 
 **Verdict: as strict or stricter.** Every script that ran with two rounds keeps its steps, limits and assertions, and the checks of the seeds now ask what is committed, where "may be acknowledged" was enough.
 The six deleted scripts ran only with the setting. The seeds draw one number fewer, so each tells another story. (An independent check, by reading `cef8f72d`.)
+
+## When I/O threads replaced loans
+
+[Loans are gone](io-threads.md), and so is the B-tree of producers. No fault test changed.
+
+| Test | Now |
+|---|---|
+| The rules for clients while their connections are lent | The same eleven and one more, with an I/O thread. One of them now takes further turns after its close, since the connection must first come back. |
+| A request that arrives after a socket thread has read; a client that is closed while it is lent | Order while threads come and go, with 1,600 requests; the same close. |
+| A link that is lent | A link that moves, with frames both ways. |
+| An old loan leaves the parsing to the data thread | Deleted with loans. Its successor, the short allowance after a wait of 20 ms, has no test. |
+| `no_hash_decides_where_a_producer_is_kept` | 100,000 ids that collide take eight places, and the rest lie in a B-tree. The case on real processes is unchanged. |
+
+**Verdict:** the first three are as strict or stricter. The last makes the same demand, a bounded cost for chosen ids, of another design, and adds a twin. **The fourth is weaker:** the allowance has no test.
+The race of a request that arrives just after a read is now met only in passing. (An independent check, by reading.)
+
+## Transactions in the seeds
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The audit of each replica | Seed 60340 took a gap for a loss: compaction had purged the last marker before the noted end. A compacted log is now read past that end. | The test was wrong. At first every log was read so, which would have passed a hole at the end of an uncompacted one. **Restored.** For a compacted one the check of each key's value is unchanged. (An independent check, by reading.) |
+
+## What we learnt
+
+Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
+system learns to survive something, look at every test that relies on that thing going wrong.
+
+The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
+each excuse to what the run did, and not to what a broker says.
