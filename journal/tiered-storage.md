@@ -65,7 +65,7 @@ Eleven planted bugs were each seen to be caught. Three marks that few seeds reac
 [The guide](../docs/tiered-storage.md#speed) has the figures. No quiet machine was free, so none is a clean one.
 
 - One request for a megabyte takes 30 ms, which is 33 MB a second. Reading ahead by twice what a reader has had, up to 32 MB, gave 608 MB a second even in a debug build, and 614 in a release. No other window was tried.
-- Twelve consumers reached 52% of the store's 2,322 MB a second. The machine was short of processor time, and the brokers' path has two more copies of each byte. A broker also keeps at most 64 MB under way, where the bare clients had 128. Which of those binds is not known.
+- Twelve consumers reached 52% of the store's 2,322 MB a second. The machine was short of processor time, and each byte also passed through a broker and a consumer. A broker also keeps at most 64 MB under way, where the bare clients had 128. Which of those binds is not known.
 - Writers' p99 in ms, tiered and then in the cluster beside it: 132 and 320 before tiering, 159 and 132 with it, 251 and 338 with the store away, **1,540 and 545** in the 20 s after its return, and 128 and 180 in the replay.
   The backlog is uploaded as fast as 16 jobs can. The next things to try are a low priority for those threads, as the parsers have, and the pace that catching up follows.
 - A replacement took 90 ms longer with a hundred times as much kept. The smaller topic had never been trimmed, so its new copies needed no restart. We did not check that this is the cause.

@@ -22,7 +22,7 @@ const MB: f64 = 1e6;
 
 fn start() -> (S3, Cluster) {
     let s3 = S3::start_in(Path::new("/dev/shm"));
-    let cluster = cluster_with(&s3);
+    let cluster = cluster_with(&s3, 3);
     (s3, cluster)
 }
 
