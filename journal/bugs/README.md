@@ -160,21 +160,21 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (8)
+## There was no time for these (9)
 
+- **Wrong answers:** [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md).
 - **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [other-clients-wait](other-clients-wait.md).
 
-## Limits that no broker can lift (10)
+## Limits that no broker can lift (9)
 
 - **Lost data:** [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [lone-voter-forks](lone-voter-forks.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
-  [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
 
 ## Not bugs (3)
 

@@ -1,6 +1,6 @@
 # copy-lacks-a-marker-that-was-given-up
 
-**Status:** limit. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
 **What is left:** If an operator gives up damaged records with `unclean.record.skip.enable`, and a transaction's marker is among them, a mirror or a backup that is made afterwards gives that transaction the outcome of its producer's next one, or aborts it. `shoal mirror verify` compares the committed records and so should show it, but nothing checks a backup. `mirrored::a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up` shows it, and is expected to fail.
 
