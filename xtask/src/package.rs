@@ -70,7 +70,9 @@ fn pack_for_debian(tree: &Path, dist: &Path) -> Result<()> {
     }
     let architecture = output(Command::new("dpkg").arg("--print-architecture"))?;
     let control = fs::read_to_string(sources.join("control"))?;
-    fs::write(folder.join("control"), format!("{control}Version: {VERSION}\nArchitecture: {architecture}"))?;
+    // To Debian, it is a tilde that puts a version before its release.
+    let version = VERSION.replace('-', "~");
+    fs::write(folder.join("control"), format!("{control}Version: {version}\nArchitecture: {architecture}"))?;
     run(Command::new("chmod").args(["-R", "go=rX"]).arg(tree))?;
     run(Command::new("dpkg-deb").args(["--root-owner-group", "-Zxz", "--build"]).args([tree, dist]))
 }
