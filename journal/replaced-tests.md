@@ -960,3 +960,12 @@ The six deleted scripts ran only with the setting. The seeds draw one number few
 | `no_hash_decides_where_a_producer_is_kept` | 100,000 ids that collide take eight places, and the rest lie in a B-tree. The case on real processes is unchanged. |
 
 **Verdict:** not yet checked.
+
+## Transactions
+
+| Test | Change, and why |
+|---|---|
+| The case `transactions-fail-at-once` | Deleted, since a new cluster has transactions. `every_client_is_told_at_once_that_the_cluster_version_is_too_low…` asks the same of librdkafka, Java and franz-go at version 9. Its limit is 120 s, where the case's was 10. |
+| `librdkafka_bills_each_trip_once` | Its producer now sets `metadata.recovery.strategy=none`. The stock one [hangs by itself](transactions.md#librdkafka-after-a-blackout) after a blackout, without a request to any broker. The faults, the load and the limits are the same. |
+
+**Verdict:** not yet checked.

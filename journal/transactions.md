@@ -78,3 +78,9 @@ A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 t
 - That groups could take unconfirmed permits too. They keep no number once a marker has ended their offsets, so a late permit would reopen them. Theirs are confirmed.
 - That refusing writes keeps a transaction out of a mirrored topic. In the explicit flow a partition gets a marker once it is added, written to or not, and that would have taken an offset of the source's.
 - That the test of Kafka Streams could fail. With aborts planted to commit, it passed: Streams held its records back until each commit, so no kill found any in the log. It now sends at once, and fails with that bug.
+
+## Librdkafka after a blackout
+
+Its loop once stood still for two minutes after all brokers were killed. That was no starved machine: six clusters that were killed over and over all came to it, in 6 of 10 blackouts. Its debug log ends with a successful
+AddOffsetsToTxn. It never asks for the group's coordinator or sends TxnOffsetCommit, and a broker handle that it has begun to retire logs "Handle is terminating" each millisecond with three references left.
+So it seems to keep the group's coordinator in a cache while it bootstraps again. With `metadata.recovery.strategy=none` it came through 100 blackouts of 100. This was not tried against Kafka, and its source was not read.

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 from answers import call, stock
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import Producer
 from rig import FAULT, case, connect, frame, host
 from shoal_rig.codec import about, batch
 from shoal_rig.shell import sh, until
@@ -149,18 +149,6 @@ def other_contents_pass_for_a_retry(cluster):
             assert until(40, lambda records=records: cluster.write("t", records))
     stored = cluster.read("t")
     return stored != ["0", "1", "2", "3"] and f"0 to 3 were acknowledged, and the log has {stored}"
-
-
-@case
-def transactions_fail_at_once(cluster):
-    """librdkafka is asked to begin with transactions."""
-    cluster.grow(1)
-    try:
-        Producer(stock(cluster, transactional_id="billing")).init_transactions(10)
-    except KafkaException as refusal:
-        error = refusal.args[0]
-        return not (error.fatal() and "no transactions" in error.str()) and error.str()
-    return "it succeeded"
 
 
 @case

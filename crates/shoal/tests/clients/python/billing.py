@@ -18,7 +18,8 @@ def until_answered(step: Callable[[], object]) -> None:
 
 
 bootstrap, name = sys.argv[1:]
-producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name})
+# Without the last setting it may hang after all brokers have been down at once. See docs/transactions.md.
+producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name, "metadata.recovery.strategy": "none"})
 until_answered(producer.init_transactions)
 group = {"group.id": "billing", "group.instance.id": name, "enable.auto.commit": False}
 consumer = Consumer({"bootstrap.servers": bootstrap, "auto.offset.reset": "earliest"} | group)
