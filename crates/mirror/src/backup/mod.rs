@@ -109,6 +109,12 @@ impl Store {
         if last.as_ref().is_some_and(|last| last.catalog.cluster != catalog.cluster) {
             bail!("{self} has the backups of another cluster; give each cluster a folder of its own");
         }
+        let mut last_topics = last.iter().flat_map(|last| last.logs.keys());
+        if let Some(topic) = last_topics.find(|topic| !options.selection.has(topic)) {
+            bail!(
+                "the last backup in {self} has topic {topic}, which this one would leave out; give each choice of topics a folder of its own"
+            );
+        }
         if catalog.access.iter().flat_map(|access| access.users.values()).any(Vec::is_empty) {
             bail!(
                 "only a super user of Shoal can read the users' credentials; log in as one, or add --without-access"
@@ -139,7 +145,7 @@ impl Store {
         let flow = Flow::start(source, writer.clone());
         flow.copy(keys.into_iter().zip(ends.into_iter().map(Some)));
         let copying = flow.finish(|progress| report(News::Progress(progress))).await;
-        copying.context("no backup was made; if the cluster has lost records since the last, add --full")?;
+        copying.context("no backup was made")?;
         let manifest = writer.manifest().clone();
         self.check_objects(&manifest, &Selection::default()).await.context("no backup was made")?;
         self.write(&manifest).await.map(|()| Summary::of(&manifest, &Selection::default()))

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use shoal_local_cluster::Process;
@@ -110,14 +111,17 @@ fn every_client_is_told_at_once_that_the_cluster_version_is_too_low_and_is_serve
     broker.prints("listening for clients");
     cluster.shell(&format!("shoal adopt --moved --join {peer_listen}"));
     // Each would try for ever if the error were one to retry. Franz-go drops the message.
-    let clients: [(Program, _); 3] = [
-        (java_loop, "shoal raise-version"),
-        (librdkafka_loop, "shoal raise-version"),
-        (franz_loop, "UNSUPPORTED_VERSION"),
+    let at_once = Duration::from_secs(10);
+    let clients: [(Program, _, _); 3] = [
+        // It first compiles its program.
+        (java_loop, "shoal raise-version", PATIENCE),
+        (librdkafka_loop, "shoal raise-version", at_once),
+        (franz_loop, "UNSUPPORTED_VERSION", at_once),
     ];
-    for (program, words) in clients {
+    for (program, words, limit) in clients {
+        let began = Instant::now();
         let told = Folder::new().start("client", &mut program(&cluster.bootstrap())).fails();
-        assert!(told.contains(words), "{told}");
+        assert!(told.contains(words) && began.elapsed() < limit, "after {:?}: {told}", began.elapsed());
     }
     assert!(cluster.shell("! shoal transaction").contains("shoal raise-version"));
 
