@@ -960,16 +960,6 @@ The race of a request that arrives just after a read is now met only in passing.
 |---|---|---|
 | The audit of each replica | Seed 60340 took a gap for a loss: compaction had purged the last marker before the noted end. A compacted log is now read past that end. | The test was wrong. At first every log was read so, which would have passed a hole at the end of an uncompacted one. **Restored.** For a compacted one the check of each key's value is unchanged. (An independent check, by reading.) |
 
-## What we learnt
-
-Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
-system learns to survive something, look at every test that relies on that thing going wrong.
-
-The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
-each excuse to what the run did, and not to what a broker says.
-
-**Verdict:** not yet checked.
-
 ## Transactions
 
 | Test | Change, and why |
@@ -978,3 +968,11 @@ each excuse to what the run did, and not to what a broker says.
 | `librdkafka_bills_each_trip_once` | Its producer now sets `metadata.recovery.strategy=none`. The stock one [hangs by itself](transactions.md#librdkafka-after-a-blackout) after a blackout, without a request to any broker. The faults, the load and the limits are the same. |
 
 **Verdict:** not yet checked.
+
+## What we learnt
+
+Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
+system learns to survive something, look at every test that relies on that thing going wrong.
+
+The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
+each excuse to what the run did, and not to what a broker says.
