@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (305)
+## Fixed (306)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -42,7 +42,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
-  [consume-stale-end](consume-stale-end.md), [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
+  [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
+  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md), [drained-too-soon](drained-too-soon.md),
   [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
@@ -160,9 +161,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (9)
+## There was no time for these (8)
 
-- **Wrong answers:** [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md).
 - **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),

@@ -1,13 +1,17 @@
 # copy-lacks-a-marker-that-was-given-up
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** If an operator gives up damaged records with `unclean.record.skip.enable`, and a transaction's marker is among them, a mirror or a backup that is made afterwards gives that transaction the outcome of its producer's next one, or aborts it. `shoal mirror verify` compares the committed records and so should show it, but nothing checks a backup. `mirrored::a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up` shows it, and is expected to fail.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reading the code, when replicas were taught to keep such an outcome.
 
-Replicas tell each other which transactions were aborted. A copy is made by Fetch, and learns that from the markers alone. The mirror cannot see that one is missing: it gets a gap, as compaction leaves them.
+If an operator gave up damaged records with `unclean.record.skip.enable`, and a transaction's marker was among them, a mirror or a backup that was made afterwards gave that transaction the outcome of its producer's next one, or aborted it. Replicas tell each other which transactions were aborted, but a copy is made by Fetch, and learns that from the markers alone.
 
-The source still knows the outcome, so it could serve a marker in the place of the one that was given up. That has not been built.
+**The fix.** The source serves a placeholder for records that were given up: an empty batch without producer or time. A copy now stops before one if it has an open transaction, and names the offsets and the ways out. It asks its sink each time, after all earlier batches are stored, so neither a restart nor a skip that is made while it follows gets past the check. A cluster answers with its last stable offset, and a backup keeps its open transactions in the manifest. `a_copy_stops_where_a_marker_may_have_been_given_up_until_the_source_deletes_that` holds.
+
+A first guess was that every fetch gets the placeholder. A test showed that Fetch leaves out an empty batch if another follows. The mirror now puts its tag on its fetches, and only those get every placeholder.
+
+Compaction dropped placeholders, and left a gap like any other. It now keeps them in a partition that has a skip: `the_placeholder_of_records_that_were_given_up_stays`.
+
+**What it costs.** The copy also stops if the marker comes after the skip and is sound. Once the source has deleted the records, a mirror raises its start only after its next write, as when retention overtakes it. Until then the copy still has the open transaction's records, and a later marker may end it.
+
+**What was not built.** The source could serve a marker in the place of the lost one. But it keeps nothing of commits, and a gap of one offset has room for one batch.

@@ -24,6 +24,11 @@ impl Skip {
         }
     }
 
+    /// Whether this is what stands in the place of records that were given up. A batch that compaction has emptied keeps its times.
+    pub fn is_placeholder(batch: BatchHeader<'_>) -> bool {
+        batch.record_count() == 0 && batch.checksum() == NewBatch::empty().header().checksum()
+    }
+
     pub fn covers(&self, other: &Self) -> bool {
         [self.offsets.start, other.offsets.start, other.offsets.end, self.offsets.end].is_sorted()
             && self.epochs.contains(other.epochs.start())

@@ -28,6 +28,9 @@ pub trait Sink: Send + Sync + 'static {
     /// What has succeeded is durable. What has failed may be there in part, but only without a hole.
     fn write(&self, pieces: &[Piece]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 
+    /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
+    fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
+
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }
 

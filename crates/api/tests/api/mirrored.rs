@@ -118,10 +118,9 @@ fn nothing_is_mirrored_before_cluster_version_10() {
     }
 }
 
-/// See journal/bugs/copy-lacks-a-marker-that-was-given-up.md.
+/// By these two a mirror knows that it must stop.
 #[test]
-#[should_panic(expected = "the copy serves other committed records")]
-fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
+fn a_marker_that_was_given_up_is_served_as_a_placeholder_before_which_a_copy_is_not_stable() {
     let producer = ProducerEpoch { id: 7, epoch: 0 };
     let log = [false, true].into_iter().zip(0..).flat_map(|(commits, first)| {
         let mut record =
@@ -144,8 +143,8 @@ fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
     history.add_skip(Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch::LAST });
     source.commit([Record::ElectionHistoryChanged(partition(0), history.into())]);
 
-    let served =
-        source.ask(0, 13, &fetch(&[(0, 0)])).responses.remove(0).partitions.remove(0).records.unwrap();
+    let as_mirror = fetch(&[(0, 0)]).with_unknown_tagged_field(MIRROR_TAG, Default::default());
+    let served = source.ask(0, 13, &as_mirror).responses.remove(0).partitions.remove(0).records.unwrap();
     let has_aborted_record = |cluster: &mut Cluster| {
         let mut response = cluster.ask(0, 13, &fetch(&[(0, 0)]).with_isolation_level(1));
         let mut records = response.responses.remove(0).partitions.remove(0).records.unwrap();
@@ -153,5 +152,9 @@ fn a_copy_keeps_the_outcome_of_a_transaction_whose_marker_was_given_up() {
         first.header().base_offset() == 0 && first.header().record_count() > 0
     };
     assert!(!has_aborted_record(&mut source));
-    assert!(!has_aborted_record(&mut with(&served)), "the copy serves other committed records");
+    let mut rest = served;
+    let [record, marker] = [(); 2].map(|()| Batch::split_from(&mut rest).unwrap());
+    assert!(!Skip::is_placeholder(record.header()) && Skip::is_placeholder(marker.header()));
+    let copied = with(&record).ask(0, 13, &fetch(&[(0, 0)]));
+    assert_eq!(copied.responses[0].partitions[0].last_stable_offset, 0);
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use shoal_base::Offset;
+use shoal_base::{BatchHeader, Offset};
 
 use crate::catalog::{Catalog, Quota};
 use crate::commits::Groups;
@@ -38,6 +38,19 @@ pub struct Log {
     pub last: Option<Digest>,
     /// In order.
     pub extents: Vec<Extent>,
+    /// The producers whose transactions have no marker yet, each with the end of its last batch.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub open: BTreeMap<i64, Offset>,
+}
+
+impl Log {
+    pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
+        match batch.transactional_producer() {
+            Some(producer) if batch.is_control() => self.open.remove(&producer.id),
+            Some(producer) => self.open.insert(producer.id, batch.end_offset()),
+            None => None,
+        };
+    }
 }
 
 /// Some batches of one partition, in one object.

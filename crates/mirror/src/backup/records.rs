@@ -55,11 +55,16 @@ impl Sink for Writer {
             let mut manifest = self.manifest();
             let log = manifest.log_mut(key);
             assert_eq!(log.bounds.end, *from, "a backup has one writer");
+            batches.headers().for_each(|batch| log.note_transaction(batch));
             log.extents.push(Extent { object: object.clone(), position, bytes, checksum, end: last.end });
             (log.bounds.end, log.last, position) = (last.end, Some(last), position + bytes);
             Ok(())
         });
         outcomes.collect()
+    }
+
+    async fn has_open_transaction(&self, key: &Key, _: Offset) -> Outcome<bool> {
+        Ok(!self.manifest().log(key).open.is_empty())
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
@@ -68,6 +73,7 @@ impl Sink for Writer {
             let log = manifest.log_mut(key);
             log.bounds.start = *start;
             log.extents.retain(|extent| extent.end > *start);
+            log.open.retain(|_, end| *end > *start);
         }
         vec![Ok(()); starts.len()]
     }

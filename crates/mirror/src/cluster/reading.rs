@@ -8,6 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
 use shoal_base::Offset;
 use shoal_client::{BrokerId, Edge, check};
+use shoal_metadata::MIRROR_TAG;
 use tokio::time::{Instant, sleep};
 
 use super::ranges::RANGE_BYTES;
@@ -63,6 +64,7 @@ impl Cluster {
                 .with_min_bytes(1)
                 .with_max_bytes(limits.bytes as i32)
                 .with_isolation_level(limits.only_committed.into())
+                .with_unknown_tagged_field(MIRROR_TAG, Default::default())
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
             check(response.error_code, None)?;
@@ -97,7 +99,7 @@ impl Cluster {
     }
 
     /// Each comes with the leader that gave it, and that leader's epoch.
-    async fn offsets(
+    pub(super) async fn offsets(
         &self,
         keys: &[Key],
         edge: Edge,

@@ -6,7 +6,7 @@ use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, D
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{DeleteRecordsRequest, ProduceRequest};
 use shoal_base::Offset;
-use shoal_client::check;
+use shoal_client::{Edge, check};
 use shoal_metadata::{MIRROR_TAG, Mirror};
 
 use super::{Answer, Asked, Cluster, by_topic};
@@ -67,6 +67,11 @@ impl Sink for Cluster {
             sending.map(|()| answers)
         };
         self.ask_leaders(pieces, |piece| &piece.key, produce).await
+    }
+
+    async fn has_open_transaction(&self, key: &Key, end: Offset) -> Outcome<bool> {
+        let (last_stable, ..) = self.offsets(std::slice::from_ref(key), Edge::End, true).await.remove(0)?;
+        Ok(last_stable < end)
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {

@@ -9,7 +9,7 @@ use shoal_base::Offset;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::Instant;
 
-use super::{Board, Partition};
+use super::{Board, Partition, skips};
 use crate::ends::{Cursor, Density, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
 
 /// What all lanes read in a round. They hold about three times as much.
@@ -74,6 +74,7 @@ impl Track {
             }
             (self.unchecked, self.read_at, state.is_joined) = (None, self.read_at.max(self.end), true);
         }
+        let batches = skips::until_next_skip(batches);
         let Some(end) = batches.end() else {
             if state.is_joined && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
                 state.copying.note(Ok(()));
@@ -148,7 +149,11 @@ pub(super) async fn run(
             let Some(fetched) = is_read.then(|| read.next()).flatten().filter(|_| !has_failed) else {
                 continue;
             };
-            match fetched.and_then(|fetched| track.take(fetched)) {
+            let mut taken = fetched.and_then(|fetched| track.take(fetched));
+            if let Ok(Some(piece)) = &taken {
+                taken = skips::check(&*sink, piece).await.and(taken);
+            }
+            match taken {
                 Ok(None) => tracks.push(track),
                 Ok(Some(piece)) => {
                     pieces.push(piece);

@@ -5,6 +5,7 @@
 //! lost answer all take the one path that every start takes.
 
 mod lane;
+mod skips;
 #[cfg(test)]
 mod tests;
 

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicU32;
 
-use shoal_base::Batch;
-use shoal_records::{BatchBuilder, Codec};
+use shoal_base::{Batch, Marker, ProducerEpoch, Sequence};
+use shoal_records::{BatchBuilder, Codec, marker_batch};
 use uuid::Uuid;
 
 use super::*;
@@ -97,6 +97,12 @@ impl Sink for Memory {
         pieces.iter().map(write).collect()
     }
 
+    async fn has_open_transaction(&self, _: &Key, _: Offset) -> Outcome<bool> {
+        let log = self.log();
+        let last = log.batches.iter().map(Batch::header).rfind(|it| it.is_transactional());
+        self.answer(last.is_some_and(|it| !it.is_control()))
+    }
+
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         self.log().bounds.start = starts[0].1;
         vec![self.answer(())]
@@ -166,5 +172,43 @@ async fn a_copy_with_gaps_goes_on_to_the_records_that_may_have_made_them() {
             (Memory::of((0..30).filter(|&it| it != lacking), "first"), Arc::<Memory>::default());
         flow(&source, &sink, Some(10)).finish(drop).await.unwrap();
         assert_eq!(sink.log().bounds.end, end);
+    }
+}
+
+/// `r` is a record of a transaction, `m` its marker, and `-` was given up.
+fn transactions(shape: &str) -> Arc<Memory> {
+    let batches = shape.chars().zip(0..).map(|(kind, at)| match kind {
+        'r' => {
+            let mut builder = BatchBuilder::default();
+            builder.push(0, None, Some(b"first"));
+            let mut batch =
+                builder.finish(Codec::None, Some(Sequence { producer: 7, epoch: 0, first: at, last: at }));
+            batch.set_transactional();
+            batch
+        }
+        'm' => {
+            let producer = ProducerEpoch { id: 7, epoch: 0 };
+            marker_batch(Marker { producer, number: at as u64, commits: true, coordinator_epoch: 0 }, 1)
+        }
+        _ => NewBatch::empty(),
+    });
+    let batches = batches.zip(0..).map(|(it, at)| it.place(at, LeaderEpoch(0))).collect();
+    let log = Log { batches, bounds: Bounds { start: 0, end: shape.len() as Offset }, epoch: 0 };
+    Arc::new(Memory { log: log.into(), ..Memory::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_stops_where_a_marker_may_have_been_given_up_until_the_source_deletes_that() {
+    for (shape, had, at) in [("r-rm", "", 1), ("rr-rm", "", 2), ("r-rm", "r", 1), ("-rm--r-rm", "", 6)] {
+        let (source, sink, end) = (transactions(shape), transactions(had), shape.len() as Offset);
+        let flow = flow(&source, &sink, Some(end));
+        let error = flow.finish(drop).await.unwrap_err().to_string();
+        let words = format!("trips-0: the source has given up records among offsets {at} to {at}");
+        assert!(error.contains(&words), "{error}");
+        assert_eq!(sink.log().bounds.end, at);
+
+        source.log().bounds.start = at + 1;
+        flow.finish(drop).await.unwrap();
+        assert_eq!(sink.log().bounds, Bounds { start: at + 1, end });
     }
 }

@@ -93,7 +93,24 @@ impl Plan {
             && !self.keeps_all
             && self.pinned.binary_search(&base).is_err()
             && !self.evicted.contains(&base)
+            // A mirror learns only from this that a marker may be missing.
+            && (self.skips.is_empty() || !Skip::is_placeholder(header))
             // A repair may bring the records back to a copy of this log, which must then know that they were aborted.
             && !(header.end_offset() > self.horizon && self.aborted.contains(header))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, NewBatch};
+
+    use super::*;
+
+    #[test]
+    fn the_placeholder_of_records_that_were_given_up_stays() {
+        let placeholder = NewBatch::empty().place(1, LeaderEpoch(0));
+        let skips = vec![Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch(0) }];
+        assert!(!Plan { skips, ..Plan::default() }.drops_batch(placeholder.header()));
+        assert!(Plan::default().drops_batch(placeholder.header()));
     }
 }

@@ -3,7 +3,7 @@
 use std::mem;
 use std::task::Poll;
 
-use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId};
+use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId, Skip};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_request::FetchPartition;
 use shoal_metadata::{Image, Operation, Topic};
@@ -106,14 +106,14 @@ impl Part {
     }
 
     /// Some clients stumble over a batch without records, so none is sent that a later one makes needless.
-    fn push(&mut self, piece: Batches, budget: &mut Budget) {
+    fn push(&mut self, piece: Batches, Terms { budget, is_mirror, .. }: &mut Terms) {
         if piece.has_records() {
             self.bytes += piece.len();
             budget.add(&piece);
         } else {
             self.passed_bytes += piece.len();
         }
-        self.batches.pop_if(|last| !last.has_records());
+        self.batches.pop_if(|last| !(last.has_records() || *is_mirror && Skip::is_placeholder(last.first())));
         self.batches.push(piece);
     }
 
@@ -129,6 +129,8 @@ pub(super) struct Terms {
     pub isolation: Isolation,
     /// The client is over its `consumer_byte_rate`, and gets no records at all.
     pub is_throttled: bool,
+    /// A mirror needs every placeholder of records that were given up, since a marker may have been among them.
+    pub is_mirror: bool,
     /// Whether it may ask the disk for more than it has already.
     pub may_load: bool,
     pub whereabouts: Whereabouts,
@@ -414,7 +416,7 @@ impl Cursor {
                 continue;
             }
             part.next_bytes = span.next_bytes;
-            span.pieces.into_iter().for_each(|piece| part.push(piece, &mut terms.budget));
+            span.pieces.into_iter().for_each(|piece| part.push(piece, terms));
         }
     }
 

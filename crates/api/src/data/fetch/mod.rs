@@ -23,7 +23,7 @@ use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest,
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
-use shoal_metadata::{Delta, Image, QuotaKey};
+use shoal_metadata::{Delta, Image, MIRROR_TAG, QuotaKey};
 use shoal_replication::{Reader, Replicas};
 
 use self::budget::{Budget, LargeResponses};
@@ -106,6 +106,7 @@ impl Handler for FetchRequest {
                     budget: Budget::new(self.min_bytes.max(1) as usize, self.max_bytes.max(0) as usize),
                     isolation: isolation_of(self.isolation_level),
                     is_throttled: false,
+                    is_mirror: self.unknown_tagged_fields.contains_key(&MIRROR_TAG),
                     may_load: true,
                     whereabouts,
                     arrival: replicas.note_arrival(),
