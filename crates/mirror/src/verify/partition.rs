@@ -19,6 +19,8 @@ use crate::ends::{Key, Outcome};
 const SIDES: [&str; 2] = ["the source", "the copy"];
 /// What comes before this in a batch is its place, and the epoch of whoever stored it.
 const CHECKSUM: usize = 17;
+/// Of a log that keeps growing. To hide a key from all of them, compaction would have to overtake each.
+const MOST_READINGS: usize = 20;
 
 #[derive(Clone, Copy)]
 pub struct Rules {
@@ -143,17 +145,27 @@ impl Pass {
         let (start, values) = (self.start(), &mut self.values);
         values
             .retain(|_, value| value[0] != value[1] && value.iter().flatten().any(|&offset| offset >= start));
-        // A side may have removed a value for a record that it has taken since the comparison began.
+        // A side may have removed a value for a record that it has taken since the comparison began, and that one in turn
+        // while we look for it. Only a reading during which the log did not grow is sure to have missed nothing.
         for side in sides {
-            let end = if values.is_empty() {
-                break;
-            } else {
-                side.last_stable_offsets(slice::from_ref(key)).await.map_err(|error| format!("{error:#}"))?[0]
-            };
-            let mut reader = Reader::new(side.clone(), key.clone(), self.offsets.end..end, true);
-            while !values.is_empty() && reader.peek().await?.is_some() {
-                let later = prints(reader.take().as_ref(), &(self.offsets.end..end))?;
-                later.into_iter().filter_map(|print| print.key).for_each(|key| _ = values.remove(&key));
+            let mut from = self.offsets.end;
+            for _ in 0..MOST_READINGS {
+                if values.is_empty() {
+                    break;
+                }
+                let end = side
+                    .last_stable_offsets(slice::from_ref(key))
+                    .await
+                    .map_err(|error| format!("{error:#}"))?[0];
+                if end <= from {
+                    break;
+                }
+                let mut reader = Reader::new(side.clone(), key.clone(), from..end, true);
+                while !values.is_empty() && reader.peek().await?.is_some() {
+                    let later = prints(reader.take().as_ref(), &(from..end))?;
+                    later.into_iter().filter_map(|print| print.key).for_each(|key| _ = values.remove(&key));
+                }
+                from = end;
             }
         }
         let latest = values
