@@ -82,3 +82,8 @@ instructions that wait for memory, and taking one wait away often only showed th
 
 What is left to try, largest first: the build as one unit; several deciding threads, since one tops out near 130,000 writes a second as leader; socket threads that own their connections, which would take two visits
 and four moves of each connection off that thread; and for full batches AES-GCM in place of BLAKE3, which is 14% of their profile, and reading a link straight into its frame.
+
+## Since then
+
+[I/O threads](io-threads.md#each-steps-gain) has the later steps, with a table for producers that needs no secret. The build as one unit was tried again. In three pairs of trials it took 3, 13 and 3% off the data thread's
+own code, and the build took 439 s on a quiet machine of 32 cores. It stays off.

@@ -1,6 +1,6 @@
 # Socket threads that the data thread does not wait for, and short turns
 
-The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
+Loans have since been replaced by [I/O threads](io-threads.md). The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
 
 ## The problem
 
