@@ -967,7 +967,19 @@ The race of a request that arrives just after a read is now met only in passing.
 | The case `transactions-fail-at-once` | Deleted, since a new cluster has transactions. `every_client_is_told_at_once_that_the_cluster_version_is_too_low…` asks the same of librdkafka, Java and franz-go at version 9. Librdkafka has 10 s, as it had. |
 | `librdkafka_bills_each_trip_once` | Its producer now sets `metadata.recovery.strategy=none`. The stock one [hangs by itself](transactions.md#librdkafka-after-a-blackout) after a blackout, without a request to any broker. The faults, the load and the limits are the same. |
 
-**Verdict:** not yet checked.
+**Verdict:** the first is stricter in its clients, but no longer demands that librdkafka's error is a fatal one. **The second is weaker.** The test was not wrong: it failed because a stock client hangs, and P59 promises that those work.
+A setting of the client took the failure away, and fixed nothing. The hang is now [a listed bug](bugs/librdkafka-hangs-after-a-blackout.md), with a case that is expected to fail. (An independent check, which read both and ran that case.)
+
+## Tiered topics
+
+An independent check gave these verdicts, by reading.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' audit of expiry | A tiered topic has 45 s on top of its retention, where others have 10 s, since the store may have failed and be waited for. | As strict for every other topic. For tiered ones it is **wider than its reason:** it holds even if the run never harmed the store. It excuses only a late deletion. |
+| The model of tiers | It [excepts two cases](tiered-storage.md): after a rollback and a loss an object may be kept and called missing, and a garbled upload beside an old deletion may raise a false alarm. The second exception now outlasts an election. | **Weaker** than the property as first written. These are limits of the design, and no mistake of the model. Neither excuses a deletion of the only copy, or a wrong record. The second is tied to two faults of the run, and no longer to their order. |
+| The model's size | Losses, rollbacks and missing objects are checked with two offsets, and a rollback with two uploads. With three offsets they are `#[ignore]`. | **Smaller in CI,** and run at the old size only by hand. |
+| Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
 
 ## What we learnt
 

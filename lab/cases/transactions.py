@@ -1,6 +1,7 @@
 """Transactions that are open while an operator works, and producers that overstep."""
 
 import struct
+import threading
 import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -323,3 +324,33 @@ def offset_is_reset_under_a_transaction(cluster):
     cluster.end(1, 2, 3), [cluster.start(broker) for broker in (1, 2, 3)], cluster.healthy()
     after = Consumer({**servers(cluster), "group.id": "g"}).committed([TopicPartition("t", 0)], 30)[0].offset
     return (before, after) != (1, 1) and f"the offset is {before}, and after a restart {after}"
+
+
+@case
+def librdkafka_hangs_after_a_blackout(cluster):
+    """P59. A stock producer commits offsets in each transaction, and every broker is killed, up to four times."""
+    cluster.grow(3), cluster.create("t")
+    stock = {"bootstrap.servers": servers(cluster)["bootstrap.servers"], "log_level": 0}
+    membership, commits = Consumer({**stock, "group.id": "g"}).consumer_group_metadata(), []
+    writer = Producer({**stock, "transactional.id": "a", **({} if FAULT else {"metadata.recovery.strategy": "none"})})
+    writer.init_transactions(20)
+
+    def work():
+        while True:
+            writer.begin_transaction()
+            try:
+                writer.produce("t", b"x")
+                writer.send_offsets_to_transaction([TopicPartition("t", 0, len(commits))], membership)
+                writer.commit_transaction()
+                commits.append(time.monotonic())
+            except KafkaException:
+                writer.abort_transaction()
+
+    (worker := threading.Thread(target=work, daemon=True)).start()
+    for _ in range(4):
+        time.sleep(2), cluster.end(1, 2, 3), time.sleep(1), [cluster.start(broker) for broker in (1, 2, 3)]
+        assert cluster.healthy()
+        before = len(commits)
+        if not until(30, lambda: len(commits) > before):
+            assert worker.is_alive(), "the producer has failed"
+            return "it has committed nothing for 30 s in a healthy cluster"
