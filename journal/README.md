@@ -95,7 +95,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [scale-runs](scale-runs.md): every run with many brokers before the first release.
-- [watching](watching.md): lag and topics in the metrics, and the pages of the dashboard.
+- [heirs](heirs.md): a restarted process that can show that it has lost nothing.
+- [lost-leaders](lost-leaders.md): replacing a leader on its followers' word.
+- [named-metrics](named-metrics.md): lag and topics in the metrics, and the pages of the dashboard.
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.

@@ -40,7 +40,7 @@ version 9, and every newer entry lies behind it, so an old binary stops there. O
 | Four planted bugs, one for each rule | Each fails its test. |
 | The Debian package (7.0 MB), installed with `dpkg` | It makes its user, and its demo checks 161,647 records. Its unit has not run under systemd. |
 
-## What remains
+## What remained before the first release
 
 - Version 10 has no bytes of its own yet, so mixed clusters have shown the procedure, and no translation. Nothing but review keeps a new
   record from being written too soon; the first one should bring a `Record::since`, which `Draft::push` asserts.
@@ -52,6 +52,24 @@ version 9, and every newer entry lies behind it, so an old binary stops there. O
 - Formats 6 to 8 need no rewriting, so a power cut can catch only the rename of a mark. That is tested on the simulated disk; real
   processes were only killed.
 - The p99 of a rolling upgrade was not measured, and no consumer group ran through one.
+
+## Release 0.2.0, and version 10
+
+0.2.0 (`a6b4b4ee`) was cut on a line of its own, with the fixes of the last losses and without the setting for one round. Transactions, tiered topics and mirrors grew beside it, behind version 10.
+Two lines cost four merges with conflicts. One was the order of two new records, which would have changed the bytes of the release had it been resolved the other way.
+
+| Question | Chosen | Not chosen, and why (reasoning only) |
+|---|---|---|
+| Where a new cluster begins | The founder writes its binary's newest version into the first state. | `shoal init` raises it afterwards: a cluster of one has no such command, and there would be a moment at version 9. The price is that older seeds beside a newer founder exit, and say why. |
+| Where CI gets the last release | It builds that commit from the history, in the tests' profile. | A binary in the repository, or a download: large, and for one architecture. The price is that the tests need a clone with its history. |
+| What keeps a record from being written too soon | `Record::since`, which `Draft::push` asserts. A quarter of the seeds begin at version 9, and may be raised amid the faults. | |
+| What keeps released bytes as they are | A test compares the list of layouts with the release's own. Each type may only grow at its end. | Types of their own for all that is stored: some 130 copies, each with its conversion. |
+
+That test failed on its first day, on a new table of producers in place of a B-tree. The bytes were the same, which a test of that table shows, so the pair is listed as an exception. The tests of upgrades were seen to
+fail too, against a stand-in for the release whose metadata had since changed: the mixed cluster never became whole.
+
+Most stored types are still the live ones, and the layouts still see neither aliases nor the inside of a codec that is written by hand. The simulator's old brokers are the present code held to version 9, so only the
+tests on real processes run the release itself. The release's own commit has not been through the whole suite: the merge of its line had, but for tests of later features.
 
 ## Tests that were replaced
 
