@@ -1,7 +1,9 @@
 """A loop of transactions with confluent-kafka, which wraps librdkafka. See ../README.md."""
 
 import itertools
+import os
 import sys
+import threading
 from collections.abc import Callable
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -15,6 +17,23 @@ def until_answered(step: Callable[[], object]) -> None:
         except KafkaException as error:
             if not error.args[0].retriable():
                 raise
+
+
+def start_again_unless(sent: threading.Event) -> None:
+    """Librdkafka may wait for good on a coordinator that it has dropped. See docs/transactions.md."""
+    # Second by second, so that a pause of this process counts as one.
+    if not any(sent.wait(1) for _ in range(15)):
+        print("starting again", flush=True)
+        os.execv(sys.executable, [sys.executable, *sys.argv])
+
+
+def send_offsets(offsets: list[TopicPartition], member: object) -> None:
+    sent = threading.Event()
+    threading.Thread(target=start_again_unless, args=[sent]).start()
+    try:
+        until_answered(lambda: producer.send_offsets_to_transaction(offsets, member))
+    finally:
+        sent.set()
 
 
 bootstrap, name = sys.argv[1:]
@@ -36,8 +55,7 @@ while True:
     try:
         for trip in trips:
             producer.produce("invoices", trip.value(), b"invoice-" + trip.value())
-        member = consumer.consumer_group_metadata()
-        until_answered(lambda: producer.send_offsets_to_transaction(offsets, member))  # noqa: B023
+        send_offsets(offsets, consumer.consumer_group_metadata())
         producer.flush()
         if next(counts) % 7:
             until_answered(producer.commit_transaction)
