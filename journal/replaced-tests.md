@@ -978,7 +978,8 @@ An independent check gave these verdicts, by reading.
 |---|---|---|
 | The seeds' audit of expiry | A tiered topic has 45 s on top of its retention, where others have 10 s, since the store may have failed and be waited for. | As strict for every other topic. For tiered ones it is **wider than its reason:** it holds even if the run never harmed the store. It excuses only a late deletion. |
 | The model of tiers | It [excepts two cases](tiered-storage.md): after a rollback and a loss an object may be kept and called missing, and a garbled upload beside an old deletion may raise a false alarm. The second exception now outlasts an election. | **Weaker** than the property as first written. These are limits of the design, and no mistake of the model. Neither excuses a deletion of the only copy, or a wrong record. The second is tied to two faults of the run, and no longer to their order. |
-| The model's size | Losses, rollbacks and missing objects are checked with two offsets, and a rollback with two uploads. With three offsets they are `#[ignore]`. | **Smaller in CI,** and run at the old size only by hand. |
+| The model's size | All stories but that of a deposed leader went from three offsets to two, and the rollback from one upload to two. Three of them remain at three offsets, as `#[ignore]`. | **Smaller in CI,** and run at the old size only by hand. |
+| The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. Nobody else has checked that. |
 | Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
 
 ## What we learnt

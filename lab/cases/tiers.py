@@ -118,8 +118,10 @@ def store_outlasts_every_disk(cluster):
 def bad_object_is_never_served(cluster):
     """One object has a flipped bit, and one is missing. Both are then put back."""
     store = with_store(cluster, 3)
-    values = fill(cluster, 0, 100)
-    await_cold(cluster, 90)
+    values = []
+    for _ in range(4):  # Quick writes would all go into one object.
+        values += fill(cluster, len(values), 25)
+        await_cold(cluster, len(values))
     _, flipped, missing, *_ = sorted(store.glob("*/*/0/*"))
     sound = {path: path.read_bytes() for path in (flipped, missing)}
     if FAULT:
