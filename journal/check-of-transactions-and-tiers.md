@@ -26,6 +26,35 @@ The other cases have not been seen to fail.
 
 Twenty-four stories then tried what a user or an operator might do, and none broke anything: `lab/cases/transactions.py`, `tiers.py` and `copies.py`.
 
+A test of transactions showed that [librdkafka's transactional producer hangs after a blackout](bugs/librdkafka-hangs-after-a-blackout.md). The audit misses that, since it restarts its applications.
+
+## The runs
+
+Each was made once, on debug builds, at median load averages of 35 to 142. T is `--transactions`, S `--tiering`, and U an upgrade from cluster version 9. A run under ten minutes leaves up to eight of the older checks without cases.
+
+| Tool | Commit | Seed | Brokers | Minutes | With | Result |
+|---|---|--:|--:|--:|---|---|
+| audit | `d8159e08` | 510001 | 6 | 10 | | All 47 held |
+| storm | `7e2e1bec` | 510002 | 6 | 3, and drills | | Passed |
+| audit | `1f34f705` | 510003 | 3 | 1 | T | **Readers got errors** |
+| audit | `f7e0bced` | 510004 | 3 | 3 | T, U | **Readers got errors, and a consumer in a rack fell silent** |
+| audit | `7e2e1bec` | 510005 | 3 | 7 | | None broken |
+| audit | `e3166ced` | 510006 | 6 | 7 | T | None broken |
+| audit | not noted | 510007 | 3 | 2 | T, S | Made no topics, by its own mistake |
+| audit | `9e2eb9c0` | 510008 | 3 | 2 | T, S | Two checks misjudged a deleted topic |
+| audit | `2e6e3dc2`, which is 0.2.0 but for its number | 510009 | 3 | 5 | | None broken |
+| audit | `ec0091c4` | 510010 | 6 | 10 | T, S, U | All 69 held |
+| storm | `ec0091c4` | 510011 | 6 | 2, and drills | `--tiered` | Passed |
+| audit | `84581d28` | 510012 | 3 | 8 | T, S, no lone rounds | None broken |
+| audit | `6833ef5e` | 510013 | 3 | 5 | T, S, `--rot`, `--flood 20000` | None broken |
+| audit | `c6690c6b` | 510014 | 3 | 1.5 | T, S, `--short`, `--flood 20000` | All 38 held |
+| **audit** | `c13ccf09` | 520001 | 6 | 30 | T, S, U from `2e6e3dc2`, `--flood 4000 --rate 50` | All 69 held |
+| **storm** | `c13ccf09` | 520002 | 6 | 4, and drills | `--tiered --locked` | Passed |
+
+The source of `c13ccf09` differs from that of the frozen `edeec641` only in its version number. The 26 cases ran on `edeec641`. A run of all cases on a release build of `c13ccf09` was stopped after 46, to spare the machine: 43 had held, and three had failed as expected.
+
+In the last audit the brokers' I/O threads worked in 1,164 seconds, counted for each broker. Of its 16,409 late or repeated requests, one write of the older flow was answered with UNKNOWN_SERVER_ERROR. It harmed nothing that the checks see, and its cause was not traced.
+
 ## Wrong guesses
 
 - The first tiered run made no topic, since it set `remote.copy.lag.ms`, which Shoal refuses. Its checks had no cases, and so did not pass.

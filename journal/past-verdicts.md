@@ -9,6 +9,22 @@ An independent check, which wrote none of the brokers' code, held Shoal against 
 **Held** means that the runs put the promise to the test, as far as the table says, and did not break it. It does not mean that no bug is known:
 the simulator and the tests show others, which the last column names. [The known issues](../docs/known-issues.md) describe them.
 
+## With one round as a setting
+
+All were of `933e8487`, at a load average of 50 to 190.
+
+| Tool | Seed | Brokers | Minutes | Rounds of a write | Writes acknowledged | Result |
+|---|--:|--:|--:|--:|--:|---|
+| [storm](../lab/storm/README.md), `--locked` | 412601 | 6 | 5, and the drills | 2 | 175,358 | Passed |
+| [audit](../lab/audit/README.md), `--flood 4000` | 413301 | 3 | 10 | 2 | 495,230, and its flood | Passed. Two checks need more brokers. |
+| `lab/storm/pairs` | 21 | 6 | 5 | both | 79,616 | Passed |
+| `lab/storm/rebuilds` | 22 | 6 | 2.5 | 2 | not counted | Passed |
+
+No run lost or moved an acknowledged record, or stored one twice. **`e89a9c4e` has since changed how followers confirm writes, and none of these was repeated on it.**
+
+The 288 cases that CI leaves out last ran on earlier commits, most of them while one round was the default, and 283 held. Three could not run, were repaired, and hold.
+`nobody-demotes` and `overload-refuses-nothing` failed on a busy machine, and held at a higher priority.
+
 ## After the eight roots
 
 Each was made once, with a new seed, on 32 cores at a load average of about 70. The audit ran with `--flood 4000`. No run lost or moved an acknowledged record, or stored one twice.
