@@ -982,6 +982,15 @@ An independent check gave these verdicts, by reading.
 | The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. Nobody else has checked that. |
 | Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
 
+## Librdkafka's loop restarts after its own hang
+
+`librdkafka_bills_each_trip_once` hung in about one run of eight, [in the client](bugs/librdkafka-hangs-after-a-blackout.md#after-one-brokers-crash). Its program now starts again if sending offsets has taken 15 s.
+The faults, the limits and the check of every invoice are unchanged.
+
+**Verdict:** an independent reading found that the client's log supports the cause, and that Shoal's quick removal of a fenced broker from Metadata probably widens the race. It found the first form **weaker**: any stall would have
+been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and was not read again.
+The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

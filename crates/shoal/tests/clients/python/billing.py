@@ -5,6 +5,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -19,10 +20,16 @@ def until_answered(step: Callable[[], object]) -> None:
                 raise
 
 
+def holds_a_retired_broker() -> bool:
+    """For the test, whose standard error is a file: a hang of any other kind must fail it."""
+    lines = Path("/proc/self/fd/2").read_text(errors="replace").splitlines()[-100:]
+    return any("Handle is terminating" in line and "/bootstrap" not in line for line in lines)
+
+
 def start_again_unless(sent: threading.Event) -> None:
     """Librdkafka may wait for good on a coordinator that it has dropped. See docs/transactions.md."""
     # Second by second, so that a pause of this process counts as one.
-    if not any(sent.wait(1) for _ in range(15)):
+    if not any(sent.wait(1) for _ in range(15)) and holds_a_retired_broker():
         print("starting again", flush=True)
         os.execv(sys.executable, [sys.executable, *sys.argv])
 
@@ -38,7 +45,8 @@ def send_offsets(offsets: list[TopicPartition], member: object) -> None:
 
 bootstrap, name = sys.argv[1:]
 # Without the last setting it may hang after all brokers have been down at once. See docs/transactions.md.
-producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name, "metadata.recovery.strategy": "none"})
+settings = {"transactional.id": name, "debug": "broker", "metadata.recovery.strategy": "none"}
+producer = Producer({"bootstrap.servers": bootstrap} | settings)
 until_answered(producer.init_transactions)
 group = {"group.id": "billing", "group.instance.id": name, "enable.auto.commit": False}
 consumer = Consumer({"bootstrap.servers": bootstrap, "auto.offset.reset": "earliest"} | group)
