@@ -75,3 +75,7 @@ tests on real processes run the release itself. The release's own commit has not
 
 - `a_new_kind_of_record_comes_with_a_new_format` went with the rule that it held. `there_is_no_further_kind_of_record` and the layouts fail on a new kind.
 - `a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read` became `a_snapshot_may_end_where_older_formats_did_and_nowhere_else`, which tries every length.
+
+## Installed outside the checkout
+
+At `4990fe00`, the Debian package of `cargo xtask package` was installed with `dpkg`, and the binary of `cargo install --git` beside it. Each ran `shoal demo` on a busy machine, and checked 161,687 and 162,303 records with none failed or lost.
