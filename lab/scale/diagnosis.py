@@ -3,12 +3,12 @@
 import os
 import re
 import time
-from collections import Counter, namedtuple
+from collections import Counter
 from contextlib import suppress
-from datetime import datetime
 from pathlib import Path
 
-Line = namedtuple("Line", "at broker text")
+import timeline
+
 LONG_TURN = re.compile(r"the control thread was slow turn_ms=(\d+) cpu_ms=(\d+) inputs=(\d+)")
 # What the log says, and what the diagnosis counts it as.
 TROUBLES = {"word of a controller": "without a controller", " fenced: ": "fences", " demoted": "demotions", " resigned": "resignations"}
@@ -36,26 +36,21 @@ class Diagnosis:
         self.brokers, self.logs, self.phases = brokers, logs, []
 
     def begin(self, phase):
-        self.phases.append((phase, time.time(), core_seconds(self.brokers)))
+        used = core_seconds(self.brokers)
+        self.phases.append((phase, time.time(), used))
 
     def end(self):
         self.begin("end")
-        lines = sorted(line for broker in self.brokers for line in self.read_log(broker.node))
+        lines = timeline.read_logs(self.logs)
         controllers = {line.broker for line in lines if "elected controller" in line.text}
         told = []
         for (phase, began, before), (_, ended, after) in zip(self.phases, self.phases[1:]):
             during = [line._replace(at=line.at - began) for line in lines if began <= line.at < ended]
             told.append(f"{phase}, {ended - began:.1f} s: {describe_cpu(after - before)}")
             findings = [describe_terms(during), describe_turns(during, controllers), describe_troubles(during)]
+            findings += [timeline.failover(lines, began)] * (phase == "dark")
             told += [f"  {finding}" for finding in findings if finding]
         return "\n".join(told)
-
-    def read_log(self, node):
-        with suppress(FileNotFoundError):
-            for line in (self.logs / f"broker{node}.log").read_text().splitlines():
-                with suppress(ValueError):
-                    when, text = line.split(maxsplit=1)
-                    yield Line(datetime.fromisoformat(when).timestamp(), node, text)
 
 
 def describe_cpu(used):

@@ -53,3 +53,13 @@ pub enum FromData {
     /// For another broker's data plane.
     Inquiry(Sender, Inquiry),
 }
+
+impl ToData {
+    /// The index of an image in which some broker has changed, as in a failover.
+    pub fn index_if_brokers_changed(&self) -> Option<u64> {
+        match self {
+            Self::Image(image, delta) if !delta.brokers.is_empty() => Some(image.index),
+            _ => None,
+        }
+    }
+}

@@ -91,7 +91,12 @@ impl ControlLoop {
                     ControlOutput::Datagram(to, payload) => self.peers.send_datagram(now.at, to, payload),
                     ControlOutput::Message(to, message) => self.peers.send_message(now.at, to, message),
                     ControlOutput::Knock(address) => self.peers.knock(now.at, address),
-                    ControlOutput::Data(word) => self.data.send(DataMail::Input(DataInput::Control(word))),
+                    ControlOutput::Data(word) => {
+                        if let Some(index) = word.index_if_brokers_changed() {
+                            tracing::debug!(index, turn = ?(now.at - began), "a change of brokers is applied");
+                        }
+                        self.data.send(DataMail::Input(DataInput::Control(word)))
+                    }
                     ControlOutput::Disk(job) => {
                         let (disk, mailbox) = (Arc::clone(&self.disk), self.reactor.mailbox());
                         disk_worker.run(move || {

@@ -132,7 +132,7 @@ impl DataLoop {
             self.links.read(&mut self.scratch, &mut inputs);
 
             let now = clock::now();
-            inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+            inputs.drain(..).for_each(|input| self.handle(now, input));
             self.serve_clients(now);
             self.plane.set_shedding(self.clients.scheduler.is_shedding());
             self.poll(now, &mut outputs);
@@ -154,6 +154,14 @@ impl DataLoop {
             if undone.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
             }
+        }
+    }
+
+    fn handle(&mut self, now: Now, input: DataInput) {
+        let change = if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
+        self.plane.handle(now, input);
+        if let Some(index) = change {
+            tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
         }
     }
 
