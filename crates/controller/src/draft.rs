@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, Version, mark};
 use shoal_metadata::{
-    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition, Record,
+    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition, PartitionEdit, Record,
     Replica, ReplicaState, Task,
 };
 
@@ -15,10 +15,15 @@ use shoal_base::{Threshold, threshold};
 /// What can wait goes into the next entry once one has this many records, so that nothing holds up a verdict long.
 pub const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
 
+/// A run of edits passes over so many partitions that stay as they are. A new record would take as many bytes.
+const LONGEST_GAP: usize = 6;
+
 pub struct Draft<'a> {
     pub now: Now,
     image: Image,
     records: Vec<Record>,
+    /// Counts each edit of a run as a record.
+    len: usize,
     delta: Delta,
     /// A rack's loss asks about brokers half a million times, which the image's tree is too slow for.
     live: FxHashMap<BrokerId, Candidate>,
@@ -44,7 +49,7 @@ pub enum Lead {
 impl<'a> Draft<'a> {
     pub fn new(now: Now, image: &Image, history: &'a History) -> Self {
         let (records, delta, live) = Default::default();
-        let mut draft = Self { now, image: image.clone(), records, delta, live, history };
+        let mut draft = Self { now, image: image.clone(), records, len: 0, delta, live, history };
         image.brokers().for_each(|broker| draft.review(broker.id()));
         draft
     }
@@ -67,7 +72,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn len(&self) -> usize {
-        self.records.len()
+        self.len
     }
 
     /// `None` unless the broker is live.
@@ -110,8 +115,31 @@ impl<'a> Draft<'a> {
             "{record:?} is too new for version {}",
             self.image.version
         );
-        self.image.apply(record.clone(), &mut self.delta);
+        self.apply(record.clone());
         self.records.push(record);
+    }
+
+    fn push_change(&mut self, id: PartitionId, after: Partition) {
+        let before = self.image.partition(id).filter(|_| self.image.version >= Version::SECOND);
+        let Some(edit) = before.and_then(|before| PartitionEdit::between(before, &after)) else {
+            return self.push(Record::PartitionChanged(id, after));
+        };
+        // It has the same effect, and leaves the page decoded for the next change.
+        self.apply(Record::PartitionChanged(id, after));
+        if let Some(Record::PartitionsEdited(first, edits)) = self.records.last_mut()
+            && first.topic == id.topic
+            && let Some(gap @ ..=LONGEST_GAP) = (id.index as usize).checked_sub(first.index as usize + edits.len())
+        {
+            edits.resize(edits.len() + gap, PartitionEdit::NONE);
+            edits.push(edit);
+        } else {
+            self.records.push(Record::PartitionsEdited(id, vec![edit]));
+        }
+    }
+
+    fn apply(&mut self, record: Record) {
+        self.image.apply(record, &mut self.delta);
+        self.len += 1;
         self.delta.partitions.clear();
         self.delta.stirred_topics.clear();
         while let Some(broker) = self.delta.brokers.pop() {
@@ -181,7 +209,7 @@ impl<'a> Draft<'a> {
             replica.missing_disk = None;
         }
         assert_is_sound(before, &after);
-        self.push(Record::PartitionChanged(id, after));
+        self.push_change(id, after);
         lead
     }
 

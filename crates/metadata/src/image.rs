@@ -15,7 +15,7 @@ use uuid::Uuid;
 
 use crate::event::Events;
 use crate::packed::Packed;
-use crate::partitions::PAGE;
+use crate::page::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, ElectionHistory, Event, Fences,
     FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings,
@@ -423,6 +423,11 @@ impl Image {
                         *partition = changed;
                     }
                 });
+            }
+            Record::PartitionsEdited(PartitionId { topic, index: first }, edits) => {
+                let holder = delta.holder;
+                let note = |index, is_held| delta.note_change(PartitionId { topic, index }, is_held);
+                self.edit_topic(topic, |it| it.partitions.edit(first as usize, &edits, holder, note));
             }
             Record::FloorRaised(id, floor) => {
                 self.edit_topic(id.topic, |topic| topic.raise_floor(id.index, floor));

@@ -1,80 +1,23 @@
-//! A topic's partitions, in pages that stay as the log encodes them until somebody reads them.
-//!
-//! A rack's loss changes every partition, and a broker holds few of them. So it applies a change by copying its bytes
-//! into the page, and decodes only the pages that it is asked about. Those bytes take a quarter of the memory.
+//! A topic's partitions, in pages that images share for as long as they do not change.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::ops::Index;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use imbl::Vector;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_base::{BrokerId, decode_next, encode_onto};
+use shoal_base::BrokerId;
 
-use crate::Partition;
 use crate::packed::Packed;
-
-pub(crate) const PAGE: usize = 32;
+use crate::page::{PAGE, Page};
+use crate::{Partition, PartitionEdit};
 
 #[derive(Clone, Default)]
 pub struct Partitions {
     /// All but the last are full.
     pages: Vector<Arc<Page>>,
     len: usize,
-}
-
-/// It has at least one of its two forms.
-#[derive(Clone)]
-struct Page {
-    /// Gone once the decoded form has been edited, as a controller's draft does.
-    packed: Option<Box<[u8]>>,
-    decoded: OnceLock<Vec<Partition>>,
-}
-
-impl Page {
-    fn new(packed: Box<[u8]>) -> Arc<Self> {
-        Arc::new(Self { packed: Some(packed), decoded: OnceLock::new() })
-    }
-
-    fn packed(&self) -> Cow<'_, [u8]> {
-        self.packed.as_deref().map_or_else(|| Cow::Owned(pack(self.decoded()).into()), Cow::Borrowed)
-    }
-
-    /// Decodes before it takes the lock, so that neither of a broker's threads waits while the other does.
-    fn decoded(&self) -> &[Partition] {
-        match self.peek() {
-            Cow::Borrowed(decoded) => decoded,
-            Cow::Owned(decoded) => self.decoded.get_or_init(|| decoded),
-        }
-    }
-
-    /// The same, but does not keep what it decodes.
-    fn peek(&self) -> Cow<'_, [Partition]> {
-        if let Some(decoded) = self.decoded.get() {
-            return Cow::Borrowed(decoded);
-        }
-        let mut rest = self.packed.as_deref().expect("a page has one of its forms");
-        let mut decoded = Vec::with_capacity(PAGE);
-        while !rest.is_empty() {
-            decoded.push(decode_next(&mut rest).expect("a page holds only what decodes"));
-        }
-        decoded.shrink_to_fit();
-        Cow::Owned(decoded)
-    }
-}
-
-fn pack(partitions: &[Partition]) -> Box<[u8]> {
-    let mut bytes = Vec::with_capacity(PAGE * size_of::<Partition>());
-    partitions.iter().for_each(|partition| encode_onto(&mut bytes, partition));
-    bytes[..].into()
-}
-
-fn split(mut page: &[u8], holder: Option<BrokerId>) -> impl Iterator<Item = Packed<'_>> {
-    std::iter::from_fn(move || {
-        (!page.is_empty()).then(|| Packed::take(&mut page, holder).expect("a page holds only partitions"))
-    })
 }
 
 impl Partitions {
@@ -87,7 +30,7 @@ impl Partitions {
     }
 
     pub fn get(&self, index: usize) -> Option<&Partition> {
-        self.pages.get(index / PAGE)?.decoded().get(index % PAGE)
+        self.pages.get(index / PAGE)?.get(index % PAGE)
     }
 
     pub fn front(&self) -> Option<&Partition> {
@@ -109,18 +52,14 @@ impl Partitions {
     pub fn held_by(&self, broker: BrokerId) -> Vec<u32> {
         let mut held = Vec::new();
         for (first, page) in (0..).step_by(PAGE).zip(&self.pages) {
-            let page = page.packed();
-            let partitions = (first..).zip(split(&page, Some(broker)));
-            held.extend(partitions.filter(|(_, partition)| partition.is_held).map(|(index, _)| index));
+            let slots = page.held_by(broker);
+            held.extend((0..PAGE as u32).filter(|slot| (slots >> slot) % 2 == 1).map(|slot| first + slot));
         }
         held
     }
 
     pub(crate) fn get_mut(&mut self, index: usize) -> Option<&mut Partition> {
-        let page = Arc::make_mut(self.pages.get_mut(index / PAGE)?);
-        page.decoded();
-        page.packed = None;
-        page.decoded.get_mut()?.get_mut(index % PAGE)
+        Arc::make_mut(self.pages.get_mut(index / PAGE)?).get_mut(index % PAGE)
     }
 
     pub(crate) fn extend(&mut self, added: impl IntoIterator<Item = Partition>) {
@@ -130,12 +69,12 @@ impl Partitions {
             self.len += 1;
             filling.push(partition);
             if filling.len() == PAGE {
-                self.pages.push_back(Page::new(pack(&filling)));
+                self.pages.push_back(Page::of(&filling).into());
                 filling.clear();
             }
         }
         if !filling.is_empty() {
-            self.pages.push_back(Page::new(pack(&filling)));
+            self.pages.push_back(Page::of(&filling).into());
         }
     }
 
@@ -144,18 +83,30 @@ impl Partitions {
         &mut self,
         changes: &[(u32, Packed)],
         holder: Option<BrokerId>,
+        note: impl FnMut(u32, bool),
+    ) {
+        if let Some(page) = self.pages.get_mut(changes[0].0 as usize / PAGE) {
+            *page = page.changed(changes, holder, note).into();
+        }
+    }
+
+    /// Takes one edit for each partition from `first` on. Tells `note` of each change, and whether `holder` has a replica.
+    pub(crate) fn edit(
+        &mut self,
+        first: usize,
+        edits: &[PartitionEdit],
+        holder: Option<BrokerId>,
         mut note: impl FnMut(u32, bool),
     ) {
-        let Some(page) = self.pages.get_mut(changes[0].0 as usize / PAGE) else { return };
-        let (before, mut slots) = (page.packed(), [None; PAGE]);
-        slots.iter_mut().zip(split(&before, holder)).for_each(|(slot, partition)| *slot = Some(partition));
-        for &(index, changed) in changes {
-            if let Some(partition) = &mut slots[index as usize % PAGE] {
-                note(index, partition.is_held || changed.is_held);
-                *partition = changed;
-            }
+        let (mut from, end) = (first, self.len.min(first + edits.len()));
+        while from < end {
+            let (page, to) = (&mut self.pages[from / PAGE], end.min((from + 1).next_multiple_of(PAGE)));
+            let changed = (from..to).map(|index| (index, edits[index - first])).filter(|(_, it)| !it.is_none());
+            *page = page.edited(changed.clone().map(|(index, edit)| (index % PAGE, edit))).into();
+            let held = holder.map_or(0, |holder| page.held_by(holder));
+            changed.for_each(|(index, _)| note(index as u32, (held >> (index % PAGE)) % 2 == 1));
+            from = to;
         }
-        *page = Page::new(slots.map(|slot| slot.unwrap_or_default().bytes).concat().into());
     }
 }
 

@@ -104,13 +104,15 @@ pub enum Record {
     DisksMoved,
     Tiering(Box<crate::TierChange>),
     TopicMirrored(TopicId, Box<crate::Mirror>),
+    /// One edit for each partition of a topic from this one on.
+    PartitionsEdited(PartitionId, Vec<crate::PartitionEdit>),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::Tiering(_) | Self::TopicMirrored(..) => Version::SECOND,
+            Self::Tiering(_) | Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
             _ => Version::FIRST,
         }
     }

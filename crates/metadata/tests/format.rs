@@ -134,6 +134,7 @@ fn one_of_each_kind() -> Vec<Record> {
             shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }
                 .into(),
         ),
+        Record::PartitionsEdited(id, vec![decode(&encode(&0b10_1011_u16)).unwrap()]),
     ]
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use proptest::prelude::*;
 use proptest::{collection, option, sample};
 use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, decode, encode};
-use shoal_metadata::{Delta, Image, Partition, ReassignmentRole, Record, Replica, ReplicaState};
+use shoal_metadata::{Delta, Image, Partition, PartitionEdit, ReassignmentRole, Record, Replica, ReplicaState};
 use uuid::Uuid;
 
 const HOLDER: BrokerId = BrokerId(1);
@@ -42,6 +42,10 @@ fn partition() -> impl Strategy<Value = Partition> {
     )
 }
 
+fn edit() -> impl Strategy<Value = PartitionEdit> {
+    any::<u16>().prop_map(|bits| decode(&encode(&bits)).unwrap())
+}
+
 /// Some name a topic or a partition that does not exist.
 fn records() -> impl Strategy<Value = Vec<Record>> {
     let topic = || prop_oneof![8 => Just(0), 1 => 1..3u32].prop_map(TopicId);
@@ -50,7 +54,9 @@ fn records() -> impl Strategy<Value = Vec<Record>> {
     });
     let added = (topic(), collection::vec(partition(), 0..40))
         .prop_map(|(topic, partitions)| Record::PartitionsAdded(topic, partitions));
-    collection::vec(prop_oneof![20 => changed, 1 => added], 0..40)
+    let edited = (topic(), 0..80u32, collection::vec(edit(), 0..40))
+        .prop_map(|(topic, index, edits)| Record::PartitionsEdited(PartitionId { topic, index }, edits));
+    collection::vec(prop_oneof![20 => changed, 10 => edited, 1 => added], 0..40)
 }
 
 fn two_topics() -> Image {
@@ -101,6 +107,9 @@ proptest! {
                 Record::PartitionChanged(PartitionId { topic: TopicId(0), index }, changed) => {
                     list.get_mut(index as usize).into_iter().for_each(|it| *it = changed.clone());
                 }
+                Record::PartitionsEdited(PartitionId { topic: TopicId(0), index }, edits) => {
+                    list.iter_mut().skip(index as usize).zip(edits).for_each(|(it, edit)| edit.apply(it));
+                }
                 _ => {}
             }
         }
@@ -113,8 +122,32 @@ proptest! {
         assert_eq!(seen, Vec::from_iter((0..).zip(list.clone())));
         assert_eq!(encode(partitions), encode(&list));
         assert_eq!(decode::<Image>(&encode(&image)).unwrap(), image);
+        assert!([7, 40, 7, 31].into_iter().chain(0..=list.len()).all(|at| partitions.get(at) == list.get(at)));
         assert!(partitions.iter().eq(&list));
-        assert!((0..=list.len()).all(|index| partitions.get(index) == list.get(index)));
+    }
+
+    #[test]
+    fn an_edit_is_found_just_if_one_says_the_whole_change(before in partition(), edit in edit(), other in broker()) {
+        prop_assume!(!edit.is_none() && before.load_leader != Some(other));
+        let (mut after, mut again) = (before.clone(), before.clone());
+        edit.apply(&mut after);
+        PartitionEdit::between(&before, &after).unwrap().apply(&mut again);
+        assert_eq!(again, after);
+        assert_eq!(PartitionEdit::between(&before, &Partition { load_leader: Some(other), ..after }), None);
+    }
+}
+
+#[test]
+fn edits_add_up_however_many_they_are() {
+    let (id, mut image) = (PartitionId { topic: TopicId(0), index: 7 }, two_topics());
+    let mut expected = image.partition(id).unwrap().clone();
+    for turn in 0..1000 {
+        let before = expected.clone();
+        expected.leader = before.brokers().nth(turn % 3);
+        (expected.epoch, expected.version) = (before.epoch.next(), before.version + 1);
+        let edit = PartitionEdit::between(&before, &expected).unwrap();
+        image.apply(Record::PartitionsEdited(id, vec![edit]), &mut Delta::default());
+        assert_eq!(image.partition(id), Some(&expected));
     }
 }
 

@@ -81,9 +81,8 @@ fn a_returning_rack_is_vouched_for_in_order_and_in_bounded_entries() {
     world.now.at = world.now.at + Duration::from_millis(20);
     for expected in [0..10_000, 10_000..20_000, 20_000..25_000] {
         let records = world.controller.decide(world.now, &world.image).records;
-        let index =
-            |it: &Record| if let Record::PartitionChanged(id, _) = it { Some(id.index) } else { None };
-        assert!(records.iter().filter_map(index).eq(expected));
+        let changed = records.iter().flat_map(|record| crate::world::changes(&world.image, record));
+        assert!(changed.map(|(id, _)| id.index).eq(expected));
         records.into_iter().for_each(|record| world.image.apply(record, &mut Delta::default()));
     }
     assert!(world.image.partitions().all(|(_, it)| it.in_sync().count() == 3));

@@ -104,7 +104,7 @@ impl World {
                 .iter()
                 .any(|record| matches!(record, Record::LossRaised(alarm) if alarm.text.contains("override")));
             for record in decision.records {
-                if let Record::PartitionChanged(id, after) = &record {
+                for (id, after) in &changes(&self.image, &record) {
                     let before = self.image.partition(*id).unwrap();
                     check_change(before, after, is_forced, self.now.unix_ms);
                     self.leader_moves += usize::from(before.leader != after.leader);
@@ -429,4 +429,21 @@ fn check_change(before: &Partition, after: &Partition, is_forced: bool, unix_ms:
             .leader
             .is_none_or(|leader| after.replica(leader).unwrap().replica_state == ReplicaState::Trusted)
     );
+}
+
+/// The partitions that a record changes, as they will be.
+pub fn changes(image: &Image, record: &Record) -> Vec<(PartitionId, Partition)> {
+    match record {
+        Record::PartitionChanged(id, after) => vec![(*id, after.clone())],
+        Record::PartitionsEdited(first, edits) => {
+            let ids = (first.index..).map(|index| PartitionId { index, ..*first });
+            let edited = ids.zip(edits).filter(|(_, edit)| !edit.is_none()).map(|(id, edit)| {
+                let mut partition = image.partition(id).unwrap().clone();
+                edit.apply(&mut partition);
+                (id, partition)
+            });
+            edited.collect()
+        }
+        _ => Vec::new(),
+    }
 }
