@@ -6,7 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Delta, Record};
+use shoal_metadata::Delta;
 
 use crate::world::World;
 
