@@ -4,7 +4,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Verdict, mark};
 use shoal_metadata::{
-    Broker, BrokerState, Image, Record, Refusals, Registration, Replica, ReplicaState, Request,
+    Broker, BrokerState, Image, Partition, Record, Refusals, Registration, Replica, ReplicaState, Request,
 };
 
 use crate::draft::Draft;
@@ -180,10 +180,9 @@ pub fn sweep(
     if changed.is_empty() {
         return tally;
     }
-    let image = draft.image().clone();
-    for (id, before) in image.partitions() {
+    let settled = |draft: &Draft, id, before: &Partition| {
         if !before.in_sync().any(|broker| changed.contains(&broker)) {
-            continue;
+            return None;
         }
         let mut after = before.clone();
         for replica in &mut after.replicas {
@@ -191,7 +190,7 @@ pub fn sweep(
                 && let Some(&Restart::InDoubt { last_disk }) = restarted.get(&replica.broker)
             {
                 replica.replica_state = ReplicaState::Suspect;
-                replica.missing_disk = missing_disk(&image, replica, last_disk);
+                replica.missing_disk = missing_disk(draft.image(), replica, last_disk);
             }
         }
         if before.leader.is_some_and(|leader| restarted.get(&leader) == Some(&Restart::Heir)) {
@@ -203,10 +202,9 @@ pub fn sweep(
         }
         leadership::settle(draft, id, &mut after);
         health::make_way_for_restarted(draft, &mut after);
-        if after != *before {
-            tally.add(draft.change(id, before, after));
-        }
-    }
+        (after != *before).then_some(after)
+    };
+    draft.change_each(settled, |lead| tally.add(lead));
     tally
 }
 

@@ -117,29 +117,16 @@ impl<'a> Draft<'a> {
         );
         self.apply(record.clone());
         self.records.push(record);
+        self.len += 1;
     }
 
-    fn push_change(&mut self, id: PartitionId, after: Partition) {
-        let before = self.image.partition(id).filter(|_| self.image.version >= Version::SECOND);
-        let Some(edit) = before.and_then(|before| PartitionEdit::between(before, &after)) else {
-            return self.push(Record::PartitionChanged(id, after));
-        };
-        // It has the same effect, and leaves the page decoded for the next change.
-        self.apply(Record::PartitionChanged(id, after));
-        if let Some(Record::PartitionsEdited(first, edits)) = self.records.last_mut()
-            && first.topic == id.topic
-            && let Some(gap @ ..=LONGEST_GAP) = (id.index as usize).checked_sub(first.index as usize + edits.len())
-        {
-            edits.resize(edits.len() + gap, PartitionEdit::NONE);
-            edits.push(edit);
-        } else {
-            self.records.push(Record::PartitionsEdited(id, vec![edit]));
-        }
+    /// `None` if the change must be recorded in full.
+    fn edit_for(&self, before: &Partition, after: &Partition) -> Option<PartitionEdit> {
+        (self.image.version >= Version::SECOND).then(|| PartitionEdit::between(before, after))?
     }
 
     fn apply(&mut self, record: Record) {
         self.image.apply(record, &mut self.delta);
-        self.len += 1;
         self.delta.partitions.clear();
         self.delta.stirred_topics.clear();
         while let Some(broker) = self.delta.brokers.pop() {
@@ -173,13 +160,45 @@ impl<'a> Draft<'a> {
         self.push(Record::HealthChanged(id, Box::new(health)));
     }
 
-    /// The one way to change a partition, so every change raises its version and every new leader its epoch.
     pub fn change(&mut self, id: PartitionId, before: &Partition, mut after: Partition) -> Lead {
-        debug_assert_eq!(
-            self.image.partition(id).map(|it| it.version),
-            Some(before.version),
-            "a change begins from the present state"
-        );
+        let lead = self.complete_change(id, before, &mut after);
+        let present = self.image.partition(id);
+        debug_assert_eq!(present.map(|it| it.version), Some(before.version), "a change begins from the present state");
+        if let Some(edit) = present.and_then(|present| self.edit_for(present, &after)) {
+            add_edit(&mut self.records, id, edit);
+            self.len += 1;
+            // This has the same effect, and leaves the page decoded for the next change.
+            self.apply(Record::PartitionChanged(id, after));
+        } else {
+            self.push(Record::PartitionChanged(id, after));
+        }
+        lead
+    }
+
+    /// As [`Self::change`] of each partition for which `decide` gives a new state, but quicker. In return,
+    /// `decide` may find other partitions unchanged.
+    pub fn change_each(
+        &mut self,
+        decide: impl Fn(&Self, PartitionId, &Partition) -> Option<Partition>,
+        mut note: impl FnMut(Lead),
+    ) {
+        let (image, mut edits) = (self.image.clone(), Vec::new());
+        for (id, before) in image.partitions() {
+            let Some(mut after) = decide(self, id, before) else { continue };
+            note(self.complete_change(id, before, &mut after));
+            if let Some(edit) = self.edit_for(before, &after) {
+                add_edit(&mut edits, id, edit);
+                self.len += 1;
+            } else {
+                self.push(Record::PartitionChanged(id, after));
+            }
+        }
+        edits.iter().for_each(|record| self.apply(record.clone()));
+        self.records.extend(edits);
+    }
+
+    /// Every change goes through this, so it raises its partition's version, and every new leader the epoch.
+    fn complete_change(&mut self, id: PartitionId, before: &Partition, after: &mut Partition) -> Lead {
         after.version = before.version.wrapping_add(1);
         // A replica that was removed and is added again must not be vouched for on its old progress.
         let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
@@ -208,8 +227,7 @@ impl<'a> Draft<'a> {
         {
             replica.missing_disk = None;
         }
-        assert_is_sound(before, &after);
-        self.push_change(id, after);
+        assert_is_sound(before, after);
         lead
     }
 
@@ -250,6 +268,18 @@ impl<'a> Draft<'a> {
 
     pub fn into_records(self) -> Vec<Record> {
         self.records
+    }
+}
+
+fn add_edit(records: &mut Vec<Record>, id: PartitionId, edit: PartitionEdit) {
+    if let Some(Record::PartitionsEdited(first, edits)) = records.last_mut()
+        && first.topic == id.topic
+        && let Some(gap @ ..=LONGEST_GAP) = (id.index as usize).checked_sub(first.index as usize + edits.len())
+    {
+        edits.resize(edits.len() + gap, PartitionEdit::NONE);
+        edits.push(edit);
+    } else {
+        records.push(Record::PartitionsEdited(id, vec![edit]));
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Page {
     edits: [EditSum; PAGE],
     decoded: OnceLock<Vec<Partition>>,
     /// The first that were asked for, with their slots. In a large cluster a broker seldom holds more of one page.
-    singles: [OnceLock<Box<(usize, Partition)>>; 3],
+    singles: [OnceLock<(usize, Box<Partition>)>; 3],
 }
 
 struct Encoded {
@@ -81,7 +81,7 @@ impl Page {
                     let packed = split(&encoded.bytes, None).nth(slot)?;
                     let mut partition = decode(packed.bytes).expect("a page holds only what decodes");
                     self.edits[slot].apply(&mut partition);
-                    single.get_or_init(|| Box::new((slot, partition)));
+                    single.get_or_init(|| (slot, Box::new(partition)));
                 }
                 if let Some(single) = single.get().filter(|it| it.0 == slot) {
                     return Some(&single.1);
@@ -112,13 +112,21 @@ impl Page {
         held
     }
 
-    /// Takes edits to slots that it has, at most one to each.
-    pub fn edited(&self, edits: impl Iterator<Item = (usize, PartitionEdit)>) -> Self {
+    /// Takes one edit for each slot from `first` on.
+    pub fn edited(&self, first: usize, edits: &[PartitionEdit]) -> Self {
         let mut page = match self.encoded.is_none() || self.edits.iter().any(|it| it.is_full()) {
             true => Self::of(&self.peek()),
             false => Self { encoded: self.encoded.clone(), edits: self.edits, ..Self::default() },
         };
-        edits.for_each(|(slot, edit)| page.edits[slot].add(edit));
+        page.singles = self.singles.clone();
+        for (sum, &edit) in page.edits[first..].iter_mut().zip(edits).filter(|(_, edit)| !edit.is_none()) {
+            sum.add(edit);
+        }
+        for (slot, partition) in page.singles.iter_mut().filter_map(OnceLock::get_mut) {
+            if let Some(edit) = slot.checked_sub(first).and_then(|at| edits.get(at)) {
+                edit.apply(partition);
+            }
+        }
         page
     }
 

@@ -101,10 +101,11 @@ impl Partitions {
         let (mut from, end) = (first, self.len.min(first + edits.len()));
         while from < end {
             let (page, to) = (&mut self.pages[from / PAGE], end.min((from + 1).next_multiple_of(PAGE)));
-            let changed = (from..to).map(|index| (index, edits[index - first])).filter(|(_, it)| !it.is_none());
-            *page = page.edited(changed.clone().map(|(index, edit)| (index % PAGE, edit))).into();
+            *page = page.edited(from % PAGE, &edits[from - first..to - first]).into();
             let held = holder.map_or(0, |holder| page.held_by(holder));
-            changed.for_each(|(index, _)| note(index as u32, (held >> (index % PAGE)) % 2 == 1));
+            for index in (from..to).filter(|index| !edits[index - first].is_none()) {
+                note(index as u32, (held >> (index % PAGE)) % 2 == 1);
+            }
             from = to;
         }
     }

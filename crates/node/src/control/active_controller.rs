@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now, earliest};
 use shoal_controller::Controller;
-use shoal_metadata::{Acl, Admin, AgeClock, Done, FencingToken, Refusal, RefusalKind, Reply};
+use shoal_metadata::{Acl, Admin, AgeClock, Done, FencingToken, Image, Refusal, RefusalKind, Reply};
 use shoal_quorum::{Quorum, Read};
 
 use super::chronicle::Chronicle;
@@ -33,6 +33,8 @@ pub struct ActiveController {
     choose_voters_at: Moment,
     /// While other voters are wanted, the index of the image that called for them. A later one may not.
     change_chosen_by: Option<u64>,
+    /// The index of the last image whose partitions were decoded for a verdict.
+    decoded: u64,
 }
 
 impl ActiveController {
@@ -49,6 +51,7 @@ impl ActiveController {
             deleted_acls: BTreeMap::new(),
             choose_voters_at: now.at,
             change_chosen_by: None,
+            decoded: 0,
         }
     }
 
@@ -72,6 +75,14 @@ impl ActiveController {
             None => self.controller.handle_admin(self.next_token, admin),
         }
         Ok(())
+    }
+
+    /// A rack's fence reads every partition, so they are decoded while its silence is being waited out.
+    pub fn expect_verdict(&mut self, now: Now, image: &Image) {
+        self.controller.expect_verdict(now);
+        if std::mem::replace(&mut self.decoded, image.index) != image.index {
+            image.partitions().for_each(drop);
+        }
     }
 
     /// Returns the replies that are now due.

@@ -497,7 +497,7 @@ impl ControlPlane {
     fn poll_active_controller(&mut self, now: Now) {
         let Some(active_controller) = &mut self.active_controller else { return };
         if self.membership.doubts_a_rack() {
-            active_controller.controller.expect_verdict(now);
+            active_controller.expect_verdict(now, self.quorum.image());
         }
         let could_propose = self.quorum.can_propose();
         let read_indexes = active_controller
