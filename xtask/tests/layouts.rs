@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 
 use quote::ToTokens;
-use syn::{Attribute, Fields, Item};
+use syn::{Attribute, Fields, Item, ItemStruct};
 
 /// The others encode only JSON, in which fields have names.
 const CRATES: [&str; 11] = [
@@ -48,9 +48,10 @@ fn items_in(path: &Path) -> Vec<Item> {
 fn layout(item: &Item) -> Option<String> {
     let is_encoded = |attributes: &[Attribute]| listed(attributes, "derive").contains("erialize");
     match item {
-        Item::Struct(it) if is_encoded(&it.attrs) => {
-            let fields = fields(&it.fields).map(|field| format!("\n    {field}"));
-            Some(format!("{}{}{}", it.ident, listed(&it.attrs, "serde"), String::from_iter(fields)))
+        Item::Struct(it) if is_encoded(&it.attrs) => Some(struct_layout(it)),
+        Item::Macro(it) if text(&it.mac.path).ends_with("stored_form") => {
+            let declaration = it.mac.tokens.clone().into_iter().take_while(|token| text(token) != "without");
+            Some(struct_layout(&syn::parse2(declaration.collect()).unwrap()))
         }
         Item::Enum(it) if is_encoded(&it.attrs) => {
             let variants = it.variants.iter().enumerate().map(|(number, variant)| {
@@ -66,12 +67,18 @@ fn layout(item: &Item) -> Option<String> {
     }
 }
 
+fn struct_layout(it: &ItemStruct) -> String {
+    let fields = fields(&it.fields).map(|field| format!("\n    {field}"));
+    format!("{}{}{}", it.ident, listed(&it.attrs, "serde"), String::from_iter(fields))
+}
+
 fn fields(fields: &Fields) -> impl Iterator<Item = String> {
-    let described = fields.iter().map(|field| {
+    fields.iter().map(|field| {
         let name = field.ident.as_ref().map_or(String::new(), |name| format!("{name}: "));
-        format!("{name}{}{}", text(&field.ty), listed(&field.attrs, "serde"))
-    });
-    described.filter(|field| !field.ends_with("serde(skip)"))
+        let how = listed(&field.attrs, "serde");
+        assert!(!how.contains("(skip)"), "{name}a type that has live state needs a `stored_form!`");
+        format!("{name}{}{how}", text(&field.ty))
+    })
 }
 
 fn listed(attributes: &[Attribute], name: &str) -> String {

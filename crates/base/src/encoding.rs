@@ -81,6 +81,34 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
     Ok(postcard::from_bytes(bytes)?)
 }
 
+/// Declares what is stored or sent of a type that also has live state: these fields, in this order. The type itself may then
+/// change freely. Its other fields are named after `without`, and begin with their defaults.
+#[macro_export]
+macro_rules! stored_form {
+    (struct $live:ident { $($(#[$how:meta])* $field:ident: $kind:ty,)+ } without $($other:ident),+) => {
+        impl serde::Serialize for $live {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> std::result::Result<S::Ok, S::Error> {
+                #[derive(serde::Serialize)]
+                struct $live<'a> {
+                    $($field: &'a $kind,)+
+                }
+                serde::Serialize::serialize(&$live { $($field: &self.$field,)+ }, to)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $live {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> std::result::Result<Self, D::Error> {
+                #[derive(serde::Deserialize)]
+                struct $live {
+                    $($(#[$how])* $field: $kind,)+
+                }
+                let $live { $($field,)+ } = serde::Deserialize::deserialize(from)?;
+                Ok(Self { $($field,)+ $($other: Default::default(),)+ })
+            }
+        }
+    };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

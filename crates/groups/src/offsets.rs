@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use shoal_base::{Account, PartitionId, or_default};
 
 use crate::context::Context;
@@ -11,15 +10,22 @@ use crate::record::Key;
 use crate::since::Since;
 use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
 
-#[derive(Serialize, Deserialize)]
 pub struct Entry {
     position: Position,
     pub committed: Since,
     /// Of the group.
-    #[serde(deserialize_with = "or_default")]
     pub owner: Account,
-    #[serde(skip)]
     fence: Fence,
+}
+
+shoal_base::stored_form! {
+    struct Entry {
+        position: Position,
+        committed: Since,
+        #[serde(deserialize_with = "or_default")]
+        owner: Account,
+    }
+    without fence
 }
 
 #[derive(Default)]

@@ -82,7 +82,7 @@ impl From<Refusals> for u8 {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Broker {
     pub registration: Registration,
     /// Counts the cluster's registrations, so it orders incarnations and is never given twice.
@@ -98,13 +98,27 @@ pub struct Broker {
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
     /// The cluster versions that its binary supports.
-    #[serde(skip)]
     pub versions: Versions,
-    #[serde(skip)]
     pub listeners: Listeners,
     pub refusals: Refusals,
     /// The other brokers have no room for its replicas. This outlasts restarts.
     pub is_irreplaceable: bool,
+}
+
+shoal_base::stored_form! {
+    struct Broker {
+        registration: Registration,
+        ordinal: u32,
+        health: BrokerHealth,
+        draining: bool,
+        set_aside: SetAside,
+        unreadable: Unreadable,
+        clock: ClockState,
+        hook_fails: bool,
+        refusals: Refusals,
+        is_irreplaceable: bool,
+    }
+    without versions, listeners
 }
 
 impl Broker {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use shoal_base::{
     BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version,
     decode_next,
@@ -28,24 +27,18 @@ const LEAP: u32 = 100_000;
 
 /// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
 /// to each other, and the controller tries its decisions on a copy.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Image {
     pub cluster: ClusterId,
     /// Of the last log entry applied.
     pub index: u64,
-    #[serde(deserialize_with = "crate::careful::map")]
     brokers: OrdMap<BrokerId, Arc<Broker>>,
-    #[serde(deserialize_with = "crate::careful::map")]
     topics: OrdMap<TopicId, Arc<Topic>>,
-    #[serde(deserialize_with = "crate::careful::map")]
     topics_by_name: OrdMap<String, TopicId>,
-    #[serde(deserialize_with = "crate::careful::map")]
     topics_by_uuid: OrdMap<Uuid, TopicId>,
     /// Those with the highest ids.
-    #[serde(deserialize_with = "crate::careful::map")]
     deleted_topics: OrdMap<TopicId, Uuid>,
     deleted_names: DeletedNames,
-    #[serde(deserialize_with = "crate::careful::map")]
     floating_ips: OrdMap<IpAddr, FloatingIp>,
     losses: Losses,
     settings: Arc<Settings>,
@@ -57,20 +50,45 @@ pub struct Image {
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
-    #[serde(skip)]
     drained_disks: OrdMap<BrokerId, DiskId>,
     /// The absent brokers for which no election waits. A snapshot has them at its end.
-    #[serde(skip)]
     pub gone: BTreeSet<BrokerId>,
     /// The active cluster version.
-    #[serde(skip)]
     pub version: Version,
-    #[serde(skip)]
     pub fences: Fences,
-    #[serde(skip)]
     pub first_epochs: FirstEpochs,
-    #[serde(skip)]
     pub tiers: Tiers,
+}
+
+shoal_base::stored_form! {
+    struct Image {
+        cluster: ClusterId,
+        index: u64,
+        #[serde(deserialize_with = "crate::careful::map")]
+        brokers: OrdMap<BrokerId, Arc<Broker>>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        topics: OrdMap<TopicId, Arc<Topic>>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        topics_by_name: OrdMap<String, TopicId>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        topics_by_uuid: OrdMap<Uuid, TopicId>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        deleted_topics: OrdMap<TopicId, Uuid>,
+        deleted_names: DeletedNames,
+        #[serde(deserialize_with = "crate::careful::map")]
+        floating_ips: OrdMap<IpAddr, FloatingIp>,
+        losses: Losses,
+        settings: Arc<Settings>,
+        access: Access,
+        quotas: Quotas,
+        events: Events,
+        age: Duration,
+        budget: Budget,
+        registrations: u32,
+        next_topic: TopicId,
+        partition_count: usize,
+    }
+    without drained_disks, gone, version, fences, first_epochs, tiers
 }
 
 impl Image {
@@ -78,7 +96,7 @@ impl Image {
         Self { cluster, ..Self::default() }
     }
 
-    /// An image's own encoding is frozen as it was in format 8. Each field since then, at any depth, is `#[serde(skip)]`,
+    /// An image's own encoding is frozen as it was in format 8. Each field since then, at any depth, is left out of its stored form,
     /// and a snapshot ends with these records, which set them again. Applying one must change nothing else.
     pub fn supplement(&self) -> Vec<Record> {
         let mut records = vec![Record::VersionRaised(self.version)];

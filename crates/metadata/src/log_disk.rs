@@ -30,7 +30,7 @@ impl DiskMark {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogDisk {
     pub mark: DiskMark,
     /// The count of frames that it was once found to be short of, and has since reached again with other contents.
@@ -39,10 +39,17 @@ pub struct LogDisk {
     /// controller fills it in.
     pub expected: Option<DiskMark>,
     /// An election has found one of its in-sync logs to lack committed records, and not all have been vouched for since.
-    #[serde(skip)]
     pub is_contradicted: bool,
-    #[serde(skip)]
     pub copy: Option<Copied>,
+}
+
+shoal_base::stored_form! {
+    struct LogDisk {
+        mark: DiskMark,
+        overtaken: Option<u64>,
+        expected: Option<DiskMark>,
+    }
+    without is_contradicted, copy
 }
 
 /// What is known of a disk whose files are copies.

@@ -7,7 +7,7 @@ use uuid::Uuid;
 
 use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     pub id: TopicId,
     /// The id that clients see.
@@ -17,19 +17,31 @@ pub struct Topic {
     pub partitions: Partitions,
     /// By partition index, what was deleted on request. None of a partition's floors covers another, so there is
     /// more than one only after a loss of records, or if requests to two leaders crossed.
-    #[serde(deserialize_with = "crate::careful::map")]
     pub floors: OrdMap<u32, Vec<Floor>>,
     /// The partitions that a person placed. They move only off a broker that is lost or draining.
     pub pinned: OrdSet<u32>,
     /// By partition index, for those that have ever been recovered or moved.
-    #[serde(deserialize_with = "crate::careful::map")]
     pub election_histories: OrdMap<u32, ElectionHistory>,
     /// Nobody chose its count of copies, and the cluster was too small for the default.
-    #[serde(skip)]
     pub(crate) began_narrow: bool,
     /// It stays after a promotion.
-    #[serde(skip)]
     pub mirror: Option<Box<Mirror>>,
+}
+
+shoal_base::stored_form! {
+    struct Topic {
+        id: TopicId,
+        uuid: Uuid,
+        name: String,
+        config: TopicConfig,
+        partitions: Partitions,
+        #[serde(deserialize_with = "crate::careful::map")]
+        floors: OrdMap<u32, Vec<Floor>>,
+        pinned: OrdSet<u32>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        election_histories: OrdMap<u32, ElectionHistory>,
+    }
+    without began_narrow, mirror
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, Offset, Skip};
 use shoal_disk::Disk;
 
@@ -17,15 +16,24 @@ use crate::segment::{Flaw, Scan, ScanError, Segment, keep_bytes};
 use crate::trouble::Trouble;
 
 /// All that one replica holds of some offsets, for another that has the same history but cannot read them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Patch {
     pub(crate) offsets: Range<Offset>,
     pub(crate) batches: Vec<Stored>,
     pub(crate) compacted: Compacted,
     pub(crate) provenance: Provenance,
     /// It is our own word that nobody has these offsets. Its batches, if any, are empty ones.
-    #[serde(skip)]
     pub(crate) is_hole: bool,
+}
+
+shoal_base::stored_form! {
+    struct Patch {
+        offsets: Range<Offset>,
+        batches: Vec<Stored>,
+        compacted: Compacted,
+        provenance: Provenance,
+    }
+    without is_hole
 }
 
 impl Patch {

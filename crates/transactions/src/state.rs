@@ -14,7 +14,6 @@ pub type Partitions = BTreeSet<PartitionId>;
 /// What a partition costs in a set.
 const PARTITION_BYTES: usize = 16;
 
-#[derive(Serialize, Deserialize)]
 pub struct State {
     pub account: Account,
     producer: ProducerEpoch,
@@ -37,8 +36,25 @@ pub struct State {
     /// In the order of their numbers.
     endings: VecDeque<Ending>,
     /// An earlier coordinator may have let the current transaction write to any of the usual partitions.
-    #[serde(skip)]
     is_unsure: bool,
+}
+
+shoal_base::stored_form! {
+    struct State {
+        account: Account,
+        producer: ProducerEpoch,
+        predecessor: Option<ProducerEpoch>,
+        timeout: Duration,
+        used_unix_ms: i64,
+        began_unix_ms: Option<i64>,
+        open: Partitions,
+        usual: Partitions,
+        may_begin_unsynced: bool,
+        number: u64,
+        last_end: Option<End>,
+        endings: VecDeque<Ending>,
+    }
+    without is_unsure
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::silence::Session;
 use crate::{ClassicMember, Client, Join, Outcome, Ticket};
 
-#[derive(Serialize, Deserialize)]
 pub struct Member {
     pub instance: Option<String>,
     client: Client,
@@ -19,11 +17,21 @@ pub struct Member {
     pub protocols: Vec<(String, Bytes)>,
     pub assignment: Bytes,
     /// Its join while the group is joining, and its sync while the group is syncing.
-    #[serde(skip)]
     pub waiting: Option<Ticket>,
     /// Does not count while it waits for us.
-    #[serde(skip)]
     pub running: Session,
+}
+
+shoal_base::stored_form! {
+    struct Member {
+        instance: Option<String>,
+        client: Client,
+        session: Duration,
+        rebalance_timeout: Duration,
+        protocols: Vec<(String, Bytes)>,
+        assignment: Bytes,
+    }
+    without waiting, running
 }
 
 impl Member {

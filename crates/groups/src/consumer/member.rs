@@ -32,7 +32,7 @@ pub struct Profile {
 /// Each partition, with the member's epoch when it got it.
 type Holdings = BTreeMap<PartitionId, i32>;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Member {
     pub profile: Profile,
     pub epoch: i32,
@@ -43,16 +43,25 @@ pub struct Member {
     /// It was told to give these up, and has not said that it has.
     revoking: Holdings,
     /// It has told this coordinator that it owns just what it is assigned.
-    #[serde(skip)]
     has_confirmed: bool,
     /// Counts up to [`REPEATS_BEFORE_REVOKING`].
-    #[serde(skip)]
     repeats: u8,
-    #[serde(skip)]
     pub session: Session,
     /// Counts only while it is revoking.
-    #[serde(skip)]
     revoke_by: Moment,
+}
+
+shoal_base::stored_form! {
+    struct Member {
+        profile: Profile,
+        epoch: i32,
+        previous_epoch: i32,
+        stepped_out: bool,
+        target: Partitions,
+        assigned: Holdings,
+        revoking: Holdings,
+    }
+    without has_confirmed, repeats, session, revoke_by
 }
 
 impl Profile {

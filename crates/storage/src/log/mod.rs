@@ -84,7 +84,7 @@ pub struct Label {
 }
 
 /// `start <= committed <= end`.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 struct State {
     label: Option<Label>,
     start: Offset,
@@ -98,15 +98,31 @@ struct State {
     arrivals: Arrivals,
     cleaning: Cleaning,
     /// A checkpoint has it at its end.
-    #[serde(skip)]
     provenance: Provenance,
     /// Likewise.
-    #[serde(skip)]
     transactions: SharedTransactions,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
     segments: Vec<Segment>,
+}
+
+shoal_base::stored_form! {
+    struct State {
+        label: Option<Label>,
+        start: Offset,
+        committed: Offset,
+        end: Offset,
+        stamp: Option<LeaderEpoch>,
+        matched: Option<LeaderEpoch>,
+        first_damage: Option<Offset>,
+        arrivals: Arrivals,
+        cleaning: Cleaning,
+        epochs: Epochs,
+        producers: Producers,
+        segments: Vec<Segment>,
+    }
+    without provenance, transactions
 }
 
 /// A log as a checkpoint holds it.

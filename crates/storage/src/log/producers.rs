@@ -51,14 +51,22 @@ impl From<Original> for SequenceCheck {
 }
 
 /// What a log that starts afresh cannot learn from the batches that it is yet to be sent.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct PastProducers {
     known: Vec<(i64, Producer)>,
     forgotten: ProducerIds,
     evicted: Evicted,
     /// They are stored and sent beside it.
-    #[serde(skip)]
     pub transactions: SharedTransactions,
+}
+
+shoal_base::stored_form! {
+    struct PastProducers {
+        known: Vec<(i64, Producer)>,
+        forgotten: ProducerIds,
+        evicted: Evicted,
+    }
+    without transactions
 }
 
 impl PastProducers {
@@ -280,7 +288,7 @@ impl Producer {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(super) struct Producers {
     /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
     known: CopyOnWrite<ProducerTable<Producer>>,
@@ -288,11 +296,18 @@ pub(super) struct Producers {
     forgotten: ProducerIds,
     evicted: Evicted,
     /// Of all the above. See [`Self::recount`].
-    #[serde(skip)]
     bytes: TierBytes,
     /// When the present lap ends, and the log's end when it began. A restart begins a new one.
-    #[serde(skip)]
     lap: Option<(Moment, Offset)>,
+}
+
+shoal_base::stored_form! {
+    struct Producers {
+        known: CopyOnWrite<ProducerTable<Producer>>,
+        forgotten: ProducerIds,
+        evicted: Evicted,
+    }
+    without bytes, lap
 }
 
 impl Producers {

@@ -9,16 +9,22 @@ use super::{Log, SharedTransactions, note_batch};
 use crate::segment::Segment;
 
 /// All that a log knows only from having been given each of its batches.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Learnt {
     producers: Producers,
     gaps_before: Offset,
     /// They are stored beside it.
-    #[serde(skip)]
     pub transactions: SharedTransactions,
     /// See [`Log::purged`].
-    #[serde(skip)]
     purged: Offset,
+}
+
+shoal_base::stored_form! {
+    struct Learnt {
+        producers: Producers,
+        gaps_before: Offset,
+    }
+    without transactions, purged
 }
 
 impl Learnt {

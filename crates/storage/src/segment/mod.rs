@@ -84,7 +84,7 @@ impl Shared {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Segment {
     pub file: FileId,
     pub base: Offset,
@@ -104,10 +104,25 @@ pub(crate) struct Segment {
     pub arrived: ClusterTime,
     pub index_points: u64,
     /// Only the last segment can be open, and a truncation or a restart closes it.
-    #[serde(skip)]
     pub open: bool,
-    #[serde(skip)]
     last_point_at: u64,
+}
+
+shoal_base::stored_form! {
+    struct Segment {
+        file: FileId,
+        base: Offset,
+        end: Offset,
+        size: u64,
+        shared: Option<Shared>,
+        least_batch_bytes: u64,
+        max_timestamp: i64,
+        has_undated: bool,
+        created: ClusterTime,
+        arrived: ClusterTime,
+        index_points: u64,
+    }
+    without open, last_point_at
 }
 
 impl Segment {
