@@ -119,3 +119,15 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
     }
     types
 }
+
+#[test]
+fn each_stored_or_sent_type_has_golden_bytes() {
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../testing/golden/bytes")).unwrap();
+    let golden = String::from_iter(files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()));
+    let is_pinned = |name: &str| [" ", "::"].iter().any(|next| golden.contains(&format!("{name}{next}")));
+    // A name with a remark after it is encoded as some other type.
+    let names = encoded_parts(include_str!("layouts.txt")).into_iter().map(|(name, _)| name);
+    let missing = Vec::from_iter(names.filter(|name| !name.contains(' ') && !is_pinned(name)));
+    assert_eq!(missing, NEVER_DECODED, "a type that no other contains needs a `shoal_golden::pin!`");
+}
+const NEVER_DECODED: [&str; 0] = [];

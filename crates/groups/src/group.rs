@@ -366,3 +366,6 @@ impl Group {
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("groups": Key<'static>, Standing, crate::offsets::Entry, crate::classic::Generation);

@@ -159,3 +159,6 @@ impl Pending {
         }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("groups-pending": PendingOffset);

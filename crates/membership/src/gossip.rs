@@ -141,6 +141,9 @@ fn config() -> foca::Config {
 }
 
 #[cfg(test)]
+shoal_golden::pin!("gossip": foca::Header<Identity>, Member<Identity>);
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -137,3 +137,6 @@ fn clusters(reports: &[Report]) -> Vec<ClusterId> {
 fn refusal_of(several: &[ClusterId]) -> Step {
     Step::Refuse(format!("these brokers are of different clusters: {}", listed(several)))
 }
+
+#[cfg(test)]
+shoal_golden::pin!("operator-messages": Instruction, Report);

@@ -214,6 +214,9 @@ fn expand(packed: &[u8]) -> Result<Vec<u8>, Unreadable> {
 }
 
 #[cfg(test)]
+shoal_golden::pin!("metadata": Change, Image, State);
+
+#[cfg(test)]
 mod tests {
     use std::time::Instant;
 

@@ -280,3 +280,6 @@ pub struct Answer {
     /// The leader has another batch in the place of the one that it was shown.
     pub has_other_batch: bool,
 }
+
+#[cfg(test)]
+shoal_golden::pin!("replication-messages": Message, RangeHead);

@@ -150,3 +150,6 @@ fn verified_len(bytes: &[u8]) -> Option<usize> {
     let len = u32::from_le_bytes(*rest.first_chunk()?) as usize;
     (crc32c(rest.get(..4 + len)?) == u32::from_le_bytes(*checksum)).then_some(8 + len)
 }
+
+#[cfg(test)]
+shoal_golden::pin!("storage": Checkpoint, crate::change::Change, crate::bookmark::Bookmark);

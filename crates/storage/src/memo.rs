@@ -54,3 +54,6 @@ impl Memo {
         }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("storage-memo": Note<Vec<Incarnation>>);

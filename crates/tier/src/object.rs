@@ -81,3 +81,6 @@ impl Block {
         Some(packer.finish())
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("tier": Index, Name);

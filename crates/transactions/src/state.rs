@@ -373,3 +373,6 @@ impl State {
         Description { summary: self.summary(), timeout: self.timeout, partitions }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("transactions": State);

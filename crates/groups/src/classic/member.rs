@@ -92,3 +92,6 @@ impl Member {
         }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("groups-classic-member": Member);

@@ -229,3 +229,6 @@ impl Member {
         ConsumerMember { id: id.to_owned(), instance, client, rack, epoch, topics, pattern, assigned, target }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("groups-consumer-member": Member);

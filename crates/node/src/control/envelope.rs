@@ -101,3 +101,6 @@ impl ControlPlane {
         Some((envelope, decode(bytes).inspect_err(|_| TOLD.call_once(warn)).ok()?))
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("control-messages": Envelope, Letter);

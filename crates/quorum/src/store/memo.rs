@@ -94,3 +94,6 @@ impl Memo {
         keeps_vote && keeps_log && !found.blank
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("quorum-memo": Memo);

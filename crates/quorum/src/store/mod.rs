@@ -106,3 +106,6 @@ impl Stored {
         }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("quorum-files": Identity, HardState, Origin, crate::log::Run);
