@@ -120,6 +120,9 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
     types
 }
 
+/// The first is read as `Owned`. The others are only ever JSON.
+const WITHOUT_BYTES: [&str; 5] = ["metadata::Borrowed", "metadata::QuorumStatus", "metadata::VoterStatus", "quorum::Step", "storage::Certainty"];
+
 #[test]
 fn each_stored_or_sent_type_has_golden_bytes() {
     let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../testing/golden/bytes")).unwrap();
@@ -128,6 +131,5 @@ fn each_stored_or_sent_type_has_golden_bytes() {
     // A name with a remark after it is encoded as some other type.
     let names = encoded_parts(include_str!("layouts.txt")).into_iter().map(|(name, _)| name);
     let missing = Vec::from_iter(names.filter(|name| !name.contains(' ') && !is_pinned(name)));
-    assert_eq!(missing, NEVER_DECODED, "a type that no other contains needs a `shoal_golden::pin!`");
+    assert_eq!(missing, WITHOUT_BYTES, "a type that no other contains needs a `shoal_golden::pin!`");
 }
-const NEVER_DECODED: [&str; 0] = [];

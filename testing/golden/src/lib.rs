@@ -34,11 +34,11 @@ impl Golden {
     #[must_use]
     pub fn with<T: Serialize + Deserialize<'static>>(mut self) -> Self {
         let root = std::any::type_name::<T>();
-        let mut explored = BTreeSet::new();
+        let (mut explored, mut rewritten) = (BTreeSet::new(), Vec::new());
         let mut wanted = VecDeque::from([(short_name(root), Choices::new())]);
         while let Some((title, choices)) = wanted.pop_front() {
             let mut sample = Sample::new(choices.clone());
-            let outcome = T::deserialize(&mut sample).map(|value| encode(&value));
+            let written = encode(&T::deserialize(&mut sample).expect(&title));
             for (name, bytes) in sample.parts {
                 self.0.entry(name).or_insert_with(|| hex::encode(bytes));
             }
@@ -48,18 +48,16 @@ impl Golden {
                     wanted.push_back((title, choices.clone().into_iter().chain([(name, number)]).collect()));
                 }
             }
-            // An older form is written back as the present one, and invented values may contradict each other.
-            let remark = match outcome {
-                Ok(again) if again == sample.bytes => None,
-                Ok(again) => Some(format!("is written back with the checksum {:08x}", crc32c(&again))),
-                Err(reason) => Some(format!("is refused: {reason}")),
-            };
-            if let Some(remark) = remark {
-                self.0.insert((title, ""), remark);
-            } else {
-                let bytes = sample.bytes.leak();
-                assert_eq!(encode(&decode::<T>(bytes).expect(&title)), bytes, "{title}");
+            let bytes = &*sample.bytes.leak();
+            assert_eq!(encode(&decode::<T>(bytes).expect(&title)), written, "{title}");
+            // An older form is written back as the present one.
+            if written != bytes {
+                rewritten.extend(written);
             }
+        }
+        if !rewritten.is_empty() {
+            let remark = format!("is written back in another form, with the checksum {:08x}", crc32c(&rewritten));
+            self.0.insert((short_name(root), ""), remark);
         }
         self
     }
