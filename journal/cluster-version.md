@@ -79,3 +79,19 @@ tests on real processes run the release itself. The release's own commit has not
 ## Installed outside the checkout
 
 At `4990fe00`, the Debian package of `cargo xtask package` was installed with `dpkg`, and the binary of `cargo install --git` beside it. Each ran `shoal demo` on a busy machine, and checked 161,687 and 162,303 records with none failed or lost.
+
+## Stored forms and golden bytes
+
+Two gaps were left above: live types were stored as they stood, and the list of layouts saw neither aliases nor codecs written by hand.
+
+| Question | Chosen | Not chosen, and why (reasoning only) |
+|---|---|---|
+| Which types stand apart | The 14 that had live state, which `#[serde(skip)]` had marked. `stored_form!` lists what each stores, and the test of layouts now refuses that attribute. The other 230 are plain values: messages, records and their parts. Some of those, such as `Partition`, are also held in memory as they are. | A twin for every plain value. It would have the same fields, and a conversion that does nothing. |
+| Who writes the samples | Nobody. A deserializer invents whatever the real decoder asks for, from the field's name, once for each variant. The real encoder must give the same bytes back. | `serde-reflection`: it keeps types by their bare names, and we have three called `Message`. It also pins a schema, and no bytes. |
+
+That pins about 610 types and variants, foca's messages among them. The first run overflowed the stack, since a request can contain a request: an enum within itself now takes its first variant.
+The test that each listed type has bytes found one root that we had forgotten, a frame of the quorum's log.
+
+The same sampler was run once on the source of 0.2.0. Of its 681 lines of bytes, 680 are the same today. The other is the checkpoint, which begins with the same bytes and has grown at its end.
+Two planted faults each failed the test: two fields of one type that changed places, and a time that a codec written by hand stored with its sign. The list of layouts does not see the second.
+The seals and the handshake are still pinned only by the upgrade from the release's own binary.

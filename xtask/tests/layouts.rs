@@ -121,7 +121,8 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
 }
 
 /// The first is read as `Owned`. The others are only ever JSON.
-const WITHOUT_BYTES: [&str; 5] = ["metadata::Borrowed", "metadata::QuorumStatus", "metadata::VoterStatus", "quorum::Step", "storage::Certainty"];
+const WITHOUT_BYTES: [&str; 4] =
+    ["metadata::Borrowed", "metadata::QuorumStatus", "metadata::VoterStatus", "storage::Certainty"];
 
 #[test]
 fn each_stored_or_sent_type_has_golden_bytes() {

@@ -56,7 +56,8 @@ impl Golden {
             }
         }
         if !rewritten.is_empty() {
-            let remark = format!("is written back in another form, with the checksum {:08x}", crc32c(&rewritten));
+            let remark =
+                format!("is written back in another form, with the checksum {:08x}", crc32c(&rewritten));
             self.0.insert((short_name(root), ""), remark);
         }
         self

@@ -108,4 +108,4 @@ impl Stored {
 }
 
 #[cfg(test)]
-shoal_golden::pin!("quorum-files": Identity, HardState, Origin, crate::log::Run);
+shoal_golden::pin!("quorum-files": Identity, Step);
