@@ -48,7 +48,7 @@ class Diagnosis:
             during = [line._replace(at=line.at - began) for line in lines if began <= line.at < ended]
             told.append(f"{phase}, {ended - began:.1f} s: {describe_cpu(after - before)}")
             findings = [describe_terms(during), describe_turns(during, controllers), describe_troubles(during)]
-            findings += [timeline.failover(lines, began)] * (phase == "dark")
+            findings += [timeline.failover(lines, began, ended)] * (phase == "dark")
             told += [f"  {finding}" for finding in findings if finding]
         return "\n".join(told)
 

@@ -34,21 +34,27 @@ def duration_ms(line: Line, name: str) -> float:
     return float(found[1]) * UNITS_MS[found[2]] if found else 0
 
 
+def index_in(line: Line) -> int:
+    return int(line.text.partition("index=")[2].split()[0])
+
+
 def spread(numbers: list[float]) -> str:
     return f"{min(numbers):.0f}/{statistics.median(numbers):.0f}/{max(numbers):.0f}"
 
 
-def failover(lines: list[Line], began: float) -> str | None:
-    """Milliseconds from a fault at that Unix time. Three figures are those of the first, the median and the last broker."""
-    later = [line._replace(at=(line.at - began) * 1e3) for line in lines if line.at >= began]
+def failover(lines: list[Line], began: float, ended: float) -> str | None:
+    """Milliseconds from the start of a fault. Three figures are those of the first, the median and the last broker."""
+    later = [line._replace(at=(line.at - began) * 1e3) for line in lines if began <= line.at < ended]
     fence = next((line for line in later if " fenced: " in line.text), None)
     if fence is None:
         return None
     verdict = fence.at - duration_ms(fence, "took")
     parts = [f"elected {line.at:.0f}" for line in later if line.at < fence.at and "elected controller" in line.text]
     parts += [f"verdict {verdict:.0f}", f"committed {fence.at:.0f}"]
+    own = (line for line in later if line.broker == fence.broker and line.at >= fence.at)
+    index = next((index_in(line) for line in own if STEPS["applied"] in line.text), 0)
     for step, words in STEPS.items():
-        firsts = {line.broker: line for line in reversed(later) if line.at > verdict and words in line.text}.values()
+        firsts = {line.broker: line for line in reversed(later) if words in line.text and index_in(line) >= index}.values()
         if firsts:
             turns = [duration_ms(line, "turn") for line in firsts]
             parts.append(f"{step} {spread([line.at for line in firsts])} in turns of {spread(turns)}")

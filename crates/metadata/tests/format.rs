@@ -197,7 +197,8 @@ fn records_and_images_keep_their_bytes() {
         kind 45: cde8915c
         kind 46: e940e9c2
         kind 47: a5779a52
-        image: d843ed7c
+        kind 48: c4093ca2
+        image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);
 }
