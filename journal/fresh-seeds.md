@@ -222,4 +222,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `c22cd685`, the first without one round | 150010000..150025000 | Four. 150013111 is [a loss](bugs/copied-logs-pass-for-moved.md) and 150012227 [a dead member that stayed in sync](bugs/idle-leader-keeps-a-dead-member.md), and both are mended. 150019622 and 150024700 [have no working leader](bugs/rare-seeds-stall.md#seed-150019622-at-c22cd685), and are not. |
 | `8db26442` | 150030000..150032000 | Sixteen, all for the first form of that loss's fix, which changed a registration. |
 | `455f61b6`, which has every fix above | 150040000..150047000 | None. The aim of 100,000 is not met. |
-| `2e6e3dc2`, the code of release 0.2.0 | 150047000..150140200 | **[Four](bugs/a-seed-outvotes-a-survivor.md), one of which reports a loss.** None is traced. With the row above that makes 100,200 seeds, and the aim is not met. |
+| `2e6e3dc2`, the code of release 0.2.0 | 150047000..150140200 | **[Four](bugs/a-seed-outvotes-a-survivor.md), one of them a loss in an override.** All are mended since. With the row above that makes 100,200 seeds, and the aim is not met. |

@@ -3,10 +3,11 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (306)
+## Fixed (307)
 
-- **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
-  [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
+- **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
+  [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
+  [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [commit-to-old-topic](commit-to-old-topic.md),
   [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [crossed-list-changes](crossed-list-changes.md),
   [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
@@ -161,9 +162,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (10)
+## There was no time for these (9)
 
-- **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md).
 - **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).

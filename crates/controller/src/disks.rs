@@ -96,6 +96,10 @@ pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
 pub fn register(draft: &mut Draft, registration: &Registration) {
     end_doubt(draft, registration.id);
     if registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AllWereMoved)) {
+        // The operator's word covers no disk that is in doubt, and a doubt stays on record until somebody looks.
+        for broker in Vec::from_iter(draft.image().brokers().map(|it| it.id())) {
+            end_doubt(draft, broker);
+        }
         draft.push(Record::DisksMoved);
     }
     let (image, last) = (draft.image(), draft.image().disk_of(registration.id));

@@ -18,7 +18,7 @@ use std::mem;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId, Sender, Work, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, Work, mark};
 use shoal_metadata::{BrokerState, Image, LogReport, Partition, Replica, ReplicaState};
 use smallvec::SmallVec;
 
@@ -167,16 +167,22 @@ impl Reports {
         report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
     }
 
-    /// Whether some copy, in sync or not, knows of committed records beyond this log's end. Those that an earlier election
-    /// gave up do not count, and a high watermark that is no more than its log's start shows nothing.
+    /// Whether some copy, in sync or not, knows of committed records beyond this log's end.
     fn is_contradicted(&self, image: &Image, id: PartitionId, winner: &LogReport) -> bool {
-        self.current(image, id).map(|heard| heard.report).any(|other| {
-            let given_up = image
-                .election_history(id)
-                .and_then(|election_history| election_history.given_up_from(other.stamp));
-            let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
-            committed > other.start && committed > winner.end.max(winner.committed)
-        })
+        self.current(image, id)
+            .any(|other| still_committed(image, &other.report) > Some(winner.end.max(winner.committed)))
+    }
+
+    /// Of the longer logs that are committed as far as the broker's reaches, the one that has committed most. A copy that is
+    /// catching up ranks low until it has a stamp, however much it has copied.
+    pub fn overtaker(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<BrokerId> {
+        let overtaken = self.of(image, id, broker)?;
+        self.current(image, id)
+            .filter(|it| image.is_live(it.from.id))
+            .filter_map(|it| Some((still_committed(image, &it.report)?.min(it.report.end), it)))
+            .filter(|&(held, it)| held >= overtaken.end && it.report.end > overtaken.end)
+            .max_by_key(|&(held, it)| (held, it.report.reach()))
+            .map(|(_, it)| it.from.id)
     }
 
     /// For how long this controller has been holding the election.
@@ -268,6 +274,13 @@ impl Reports {
         mark!("controller: an election does without a broker that is gone", if wins && partition.in_sync().any(|it| image.is_gone(it)));
         wins.then_some((winner, furthest))
     }
+}
+
+/// How far the log knows of committed records. Those that an earlier election gave up do not count, and a high watermark
+/// that is no more than its log's start shows nothing.
+fn still_committed(image: &Image, report: &LogReport) -> Option<Offset> {
+    let given_up = image.election_history(report.partition).and_then(|it| it.given_up_from(report.stamp));
+    Some(given_up.map_or(report.committed, |from| from.min(report.committed))).filter(|&it| it > report.start)
 }
 
 /// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.

@@ -250,6 +250,11 @@ impl Membership {
         self.witness.as_mut().map_or(Presence::Unknown, |witness| witness.look_for(now.at, id))
     }
 
+    /// How many pings this run has answered.
+    pub fn pongs(&self) -> u64 {
+        self.pongs
+    }
+
     /// Whether a witness has heard more from this run than the run remembers saying. Its machine was then put back to a
     /// snapshot with its memory, and has forgotten what it acknowledged since.
     pub fn is_reverted(&self) -> bool {

@@ -115,6 +115,9 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
             best = rival;
         }
     }
+    if let Some(broker) = reports.overtaker(image, id, best.broker) {
+        best = live().find(|it| it.broker == broker).expect("whoever has reported has a copy");
+    }
     let is_awaited = |it: &&Replica| match it.broker == best.broker {
         true => before.replica(it.broker).is_none() && reach(it).is_none(),
         false => !draft.is_demoted(it.broker) && reach(it).is_none(),

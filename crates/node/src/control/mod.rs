@@ -191,6 +191,11 @@ impl ControlPlane {
         }
     }
 
+    /// See [`Membership::pongs`].
+    pub fn pongs(&self) -> u64 {
+        self.membership.pongs()
+    }
+
     /// See [`Quorum::is_trusted`].
     pub fn is_trusted(&self) -> bool {
         self.quorum.is_trusted()

@@ -37,9 +37,7 @@ async fn unfold(sim: &Sim, copies: Copies) {
     folders.iter().for_each(|backup| sim.restore_folders(backup));
     everyone.iter().for_each(|&broker| sim.start(broker));
     sim.expect_throughout(secs(5), "copies elect no controller", || sim.controller().is_none()).await;
-    while !sim.world().adopt(copies) {
-        sim.sleep(ms(50)).await;
-    }
+    sim.adopt(copies).await;
     sim.heal();
     sim.settle().await;
     let has_alarm = sim.image().losses().texts().any(|text| text.contains("from backups"));

@@ -62,6 +62,7 @@ async fn revert(sim: &Sim, victim: BrokerId) {
         sim.waive_all();
     }
     sim.cut(&[victim], &holders);
+    let was_pinged = sim.world().process(victim).is_some_and(|it| it.control.pongs() > 0);
     sim.revert(&snapshot);
     latecomer.request_timeout = dice.span(ms(2), ms(15));
     _ = latecomer.try_write_at(victim).await;
@@ -72,11 +73,13 @@ async fn revert(sim: &Sim, victim: BrokerId) {
         sim.timeout(secs(1), sim.reassign_at(victim, &partition, Some(&without_holders))).await;
         sim.sleep(dice.up_to(secs(6))).await;
     }
+    let have_holders_left = survivors.is_some()
+        && sim.state_of(&partition).is_some_and(|it| !it.in_sync().any(|it| holders.contains(&it)));
     sim.repair(&[victim], &holders);
     sim.filter(&holders, &[victim], Cut::Udp);
     sim.sleep(ms(500)).await;
     sim.heal();
-    sim.expect(secs(30), "the reverted run exits", || sim.world().machine(victim).reverts_to.is_none()).await;
+    expect_exit(sim, victim, was_pinged || !have_holders_left).await;
     match survivors {
         Some(survivors) => check_survivors(sim, &survivors).await,
         None => {
@@ -87,6 +90,21 @@ async fn revert(sim: &Sim, victim: BrokerId) {
         }
     }
     expect_copies_to_agree(sim, &partition).await;
+}
+
+/// Unless a witness or a follower remembers more of a reverted run than it does itself, only the metadata can tell it.
+async fn expect_exit(sim: &Sim, victim: BrokerId, is_remembered: bool) {
+    let exit = async {
+        while sim.world().machine(victim).reverts_to.is_some() {
+            sim.sleep(ms(1)).await;
+        }
+    };
+    if sim.timeout(secs(30), exit).await.is_none() {
+        let synced = sim.world().process(victim).map(|it| it.data.replicas().store().frames());
+        if is_remembered || sim.image().disk_of(victim).map(|it| it.mark.frames) > synced {
+            broken!(Progress, "not within 30s: the reverted run exits");
+        }
+    }
 }
 
 /// The topic gains a partition after the backup, and gains it again after the restore. Both begin in the same epoch.

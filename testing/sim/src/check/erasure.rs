@@ -76,10 +76,36 @@ fn served_batches(store: &mut Store, disk: &MemoryDisk) -> BTreeSet<u32> {
     served
 }
 
+/// No header lies within another batch, although a checksum there may match by chance.
 fn batches_in(bytes: &[u8]) -> impl Iterator<Item = Batch> {
     const MAGIC: usize = 16;
     let places = bytes.windows(BatchHeader::SIZE).enumerate().filter(|(_, header)| header[MAGIC] == 2);
-    places.filter_map(|(at, header)| {
-        Batch::copy_from(bytes.get(at..at + BatchHeader::read(header).ok()?.size())?).ok()
+    let mut end_of_last = 0;
+    places.filter_map(move |(at, header)| {
+        let end = at + BatchHeader::read(header).ok().filter(|_| at + MAGIC >= end_of_last)?.size();
+        Batch::copy_from(bytes.get(at..end)?).ok().inspect(|_| end_of_last = end)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::LeaderEpoch;
+    use shoal_records::{BatchBuilder, Codec};
+
+    use super::*;
+
+    fn batch(offset: i64, value: &[u8]) -> Batch {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, None, Some(value));
+        builder.finish(Codec::None, None).place(offset, LeaderEpoch(0))
+    }
+
+    /// Seed 150113309 of 2e6e3dc2.
+    #[test]
+    fn a_batch_is_found_though_another_has_overwritten_its_offset_but_not_within_another() {
+        let (outer, next) = (batch(1, &batch(7, b"inner")), batch(2, b"next"));
+        let bytes = [&[2; 5], &outer[..], &next[4..]].concat();
+        let found = Vec::from_iter(batches_in(&bytes).map(|it| it.header().checksum()));
+        assert_eq!(found, [outer.header().checksum(), next.header().checksum()]);
+    }
 }

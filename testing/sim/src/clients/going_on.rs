@@ -1,6 +1,7 @@
 //! An operator's part when restarted brokers wait for an absent one.
 
 use shoal_base::BrokerId;
+use shoal_node::quorum::Copies;
 use tracing::info;
 
 use crate::{Lost, Sim, Trouble, ms, secs};
@@ -29,6 +30,13 @@ impl Sim {
     pub async fn go_unattended(&self) {
         self.world().checks.is_unattended = true;
         self.configure_cluster(&[("auto.gone.after.ms", "3000".to_owned())]).await;
+    }
+
+    /// As `shoal adopt` does.
+    pub async fn adopt(&self, copies: Copies) {
+        while !self.world().adopt(copies) {
+            self.sleep(ms(50)).await;
+        }
     }
 
     /// Asks a running broker once, as `shoal gone` does.

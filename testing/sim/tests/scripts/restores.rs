@@ -1,6 +1,8 @@
 //! The metadata or the logs are put back to a backup just after a write was acknowledged.
 
 use shoal_base::BrokerId;
+use shoal_metadata::ReplicaState;
+use shoal_node::quorum::Copies;
 use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
@@ -111,4 +113,55 @@ fn a_single_copy_that_is_moved_after_a_clean_stop_needs_no_operator() {
         sim.start(A);
         assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
     });
+}
+
+/// Seed 150127680 of 2e6e3dc2. B has a stamp, and C, which is still catching up, has none.
+#[test]
+fn an_override_prefers_a_copy_whose_committed_records_reach_beyond_a_stamped_one() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, BrokerId(4)]).await;
+        drop_follower(sim, &partition, B).await;
+        (producer.record_bytes, producer.least_record_bytes) = (30_000, 30_000);
+        for _ in 0..150 {
+            producer.write().await;
+        }
+        sim.configure_cluster(&[("rebuild.bytes.per.second", 100_000.to_string())]).await;
+        sim.reassign(&partition, Some(&[BrokerId(4), A, B])).await.unwrap();
+        _ = sim.elect_preferred_leaders().await;
+        sim.expect(FAILOVER, "a new epoch begins", || sim.leader_of(&partition) == Some(BrokerId(4))).await;
+        sim.reassign(&partition, Some(&[BrokerId(4), A, B, C])).await.unwrap();
+        let committed = || sim.log_of(C, &partition).map_or(0, |it| it.committed);
+        sim.expect(FOR_GOOD, "C overtakes B", || committed() > 1).await;
+        sim.sleep(ms(100)).await;
+        assert!(committed() < 151);
+
+        blackout(sim);
+        sim.waive_all();
+        [A, BrokerId(4)].into_iter().for_each(|broker| sim.wipe(broker, &[Drive::Logs]));
+        sim.heal();
+        sim.sleep(secs(5)).await;
+        sim.force_leader(&partition).await.unwrap();
+        assert_eq!(sim.leader_of(&partition), Some(C));
+    });
+}
+
+/// Seed 150126261 of 2e6e3dc2. The metadata still names the disks that A and B once had.
+#[test]
+fn folders_that_are_moved_need_no_override_although_their_disks_were_once_replaced() {
+    for pair in [[A, B], [BrokerId(1), BrokerId(2)], [BrokerId(3), BrokerId(4)]] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &pair).await;
+            for broker in pair {
+                sim.wipe(broker, &[Drive::Logs]);
+                sim.heal();
+                sim.settle().await;
+                assert_eq!(replica_state(sim, &partition, broker), ReplicaState::Trusted);
+            }
+            blackout(sim);
+            back_up(sim).iter().for_each(|backup| sim.restore_folders(backup));
+            sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+            sim.adopt(Copies::Moved).await;
+            assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        });
+    }
 }
