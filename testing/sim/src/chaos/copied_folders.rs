@@ -7,7 +7,7 @@ use shoal_node::quorum::Copies;
 use super::settings::keeping_all;
 use super::take_over::keeps_its_promises_again;
 use crate::check::TIME_TO_REPAIR;
-use crate::{NewTopic, Sim, ms, secs};
+use crate::{NewTopic, Sim, secs};
 
 pub async fn strike(sim: &Sim) {
     if sim.voters().len() >= 3 && sim.is_sound() {
