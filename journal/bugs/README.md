@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (307)
+## Fixed (308)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -80,19 +80,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md),
   [full-reads](full-reads.md), [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
-  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
-  [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
-  [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
-  [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
-  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
-  [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
-  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md), [retention-starves-compaction](retention-starves-compaction.md),
-  [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md), [slow-consumer-starves](slow-consumer-starves.md),
-  [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
-  [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
-  [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
-  [unvouched-leader-stays](unvouched-leader-stays.md).
+  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
+  [lone-successor-never-compacts](lone-successor-never-compacts.md), [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md),
+  [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
+  [many-batches-of-one-producer](many-batches-of-one-producer.md), [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md),
+  [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
+  [nobody-freezes](nobody-freezes.md), [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
+  [promise-displaces-follow](promise-displaces-follow.md), [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md),
+  [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
+  [sync-while-loading](sync-while-loading.md), [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md),
+  [unheard-partition-stays-taken](unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md),
+  [unreadable-unused-block](unreadable-unused-block.md), [unvouched-leader-stays](unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md), [costly-chain](costly-chain.md),
   [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md), [deleted-onlooker](deleted-onlooker.md),
   [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),

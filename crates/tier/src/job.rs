@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_base::{Batches, Offset, mark};
-use shoal_storage::Aborted;
+use shoal_storage::{Aborted, History};
 
 use crate::listing::{Listed, Listing, PAGE};
 use crate::name::{Name, key_after};
@@ -42,6 +42,7 @@ pub(crate) enum Work {
     Upload(Box<Name>, Vec<Batches>, Vec<Aborted>),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
+        history: History,
         after: Offset,
         before: Offset,
         time: Option<i64>,
@@ -50,7 +51,7 @@ pub(crate) enum Work {
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
     /// Deletes the objects that end by this offset, and lists the next.
-    Sweep(Offset),
+    Sweep(History, Offset),
     /// Deletes some of the folder's keys.
     Empty,
 }
@@ -104,8 +105,8 @@ impl Place<'_> {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
             Work::Upload(name, pieces, aborted) => self.upload(*name, pieces, aborted)?,
-            Work::List { after, before, time } => {
-                return self.search(after, before, time).map(Outcome::Listing);
+            Work::List { history, after, before, time } => {
+                return self.search(&history, after, before, time).map(Outcome::Listing);
             }
             Work::Index(name) => {
                 let range = name.bytes..name.bytes.saturating_add(name.index_bytes.into());
@@ -117,7 +118,7 @@ impl Place<'_> {
                 );
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
-            Work::Sweep(start) => return self.sweep(start),
+            Work::Sweep(history, start) => return self.sweep(&history, start),
             Work::Empty => {
                 let found = self.store.list(self.folder, "", DELETED_AT_ONCE)?;
                 if !found.is_empty() {
@@ -169,39 +170,43 @@ impl Place<'_> {
         Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
     }
 
-    fn list(&self, after: Offset, most: usize) -> io::Result<Listing> {
-        let (mut objects, mut last_key) = (Vec::new(), key_after(self.folder, after));
+    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
+        let mut page = Listing { after, objects: Vec::new(), is_whole: false };
+        let mut last_key = key_after(self.folder, after);
         loop {
             let mut found = self.store.list(self.folder, &last_key, most)?;
-            objects.extend(found.iter().filter_map(|(key, bytes)| {
-                let name = Name::parse(self.folder, key)?;
-                Some(Listed {
-                    name,
-                    has_its_size: name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes),
-                })
-            }));
-            let is_whole = found.len() < most;
-            if is_whole || objects.len() >= most {
-                return Ok(Listing { after, objects, is_whole });
+            for (key, bytes) in &found {
+                Name::parse(self.folder, key).into_iter().for_each(|name| page.push(history, name, *bytes));
+            }
+            page.is_whole = found.len() < most;
+            if page.is_enough_for(most) {
+                return Ok(page);
             }
             last_key = found.pop().expect("the page is full").0;
         }
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.
-    fn search(&self, after: Offset, before: Offset, time: Option<i64>) -> Result<Listing, Failure> {
-        let mut page = self.list(after, PAGE.get())?;
+    fn search(
+        &self,
+        history: &History,
+        after: Offset,
+        before: Offset,
+        time: Option<i64>,
+    ) -> Result<Listing, Failure> {
+        let mut page = self.list(history, after, PAGE.get())?;
         let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
-        if let Some(last) = page.objects.last().filter(|_| !page.is_whole).filter(is_early) {
+        let last = page.chain().next_back().filter(|_| !page.is_whole).filter(is_early);
+        if let Some(last) = last {
             let (mut low, mut high, step) = (last.name.base, before, ((page.reach() - after) / 2).max(1));
             while high - low > step {
                 let middle = low + (high - low) / 2;
-                match self.list(middle, 1)?.objects.first().filter(is_early) {
+                match self.list(history, middle, 1)?.chain().next().filter(is_early) {
                     Some(found) if (low + 1..high).contains(&found.name.base) => low = found.name.base,
                     _ => high = middle,
                 }
             }
-            page = self.list(low, PAGE.get())?;
+            page = self.list(history, low, PAGE.get())?;
         }
         if page.having(page.after).next().is_none() {
             self.find_marker()?;
@@ -209,8 +214,8 @@ impl Place<'_> {
         Ok(page)
     }
 
-    fn sweep(&self, start: Offset) -> Result<Outcome, Failure> {
-        let mut page = self.list(0, PAGE.get())?;
+    fn sweep(&self, history: &History, start: Offset) -> Result<Outcome, Failure> {
+        let mut page = self.list(history, 0, PAGE.get())?;
         let was_empty = page.objects.is_empty();
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
         let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
@@ -220,7 +225,7 @@ impl Place<'_> {
         } else if was_empty {
             self.find_marker()?;
         }
-        let has_enough = page.is_whole || page.objects.len() >= PAGE.get() / 2;
+        let has_enough = page.is_enough_for(PAGE.get());
         Ok(if has_enough { Outcome::Listing(Listing { after: start, ..page }) } else { Outcome::Unfinished })
     }
 }

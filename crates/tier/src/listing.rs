@@ -4,7 +4,7 @@
 //! the one is garbled, or is of records that the partition has since lost. Either way the right one was begun later.
 
 use shoal_base::{Offset, Threshold, mark, threshold};
-use shoal_storage::Log;
+use shoal_storage::{History, Log};
 
 use crate::name::Name;
 
@@ -23,6 +23,9 @@ pub struct Listed {
     pub name: Name,
     /// Whether its size is what its name says.
     pub has_its_size: bool,
+    /// Whether it is of the log's history, and begins behind the last such object. Only these fill a page, since any number
+    /// of others may sort before the object that replaces them.
+    pub is_next: bool,
 }
 
 /// An object, as far as it is of the log's history.
@@ -35,15 +38,32 @@ pub struct Holder {
 impl Listing {
     /// It answers for the offsets from `after` up to here. Near its end, a larger object may be on the next page.
     pub fn reach(&self) -> Offset {
-        match self.objects.get(self.objects.len() / 2) {
+        match self.chain().nth(self.chain().count() / 2) {
             Some(middle) if !self.is_whole => middle.name.end,
             _ => Offset::MAX,
         }
     }
 
+    /// The objects that [follow one another](Listed::is_next).
+    pub fn chain(&self) -> impl DoubleEndedIterator<Item = &Listed> {
+        self.objects.iter().filter(|it| it.is_next)
+    }
+
+    /// Whether it will do for a page of so many names.
+    pub fn is_enough_for(&self, names: usize) -> bool {
+        self.is_whole || self.chain().count() > names / 2
+    }
+
+    pub fn push(&mut self, history: &History, name: Name, bytes: u64) {
+        let is_next = name.last.is_none_or(|last| name.base < history.agrees_until(last, name.end))
+            && self.chain().next_back().is_none_or(|it| it.name.end <= name.base);
+        let has_its_size = name.bytes.checked_add(name.index_bytes.into()) == Some(bytes);
+        self.objects.push(Listed { name, has_its_size, is_next });
+    }
+
     pub fn holder_of(&self, log: &Log, offset: Offset) -> Option<Holder> {
-        let holders =
-            self.having(offset).map(|&object| Holder { object, until: fits_until(log, &object.name) });
+        let until = |name: Name| name.last.map_or(name.end, |last| log.agrees_until(last, name.end));
+        let holders = self.having(offset).map(|&object| Holder { object, until: until(object.name) });
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
         holders.filter(|it| offset < it.until).max_by_key(|it| it.object.name.upload)
     }
@@ -58,15 +78,5 @@ impl Listing {
     pub fn next_boundary(&self, offset: Offset) -> Offset {
         let boundaries = self.objects.iter().flat_map(|it| [it.name.base, it.name.end]);
         boundaries.filter(|&it| offset < it).min().unwrap_or(Offset::MAX)
-    }
-}
-
-/// Two logs agree as far as both have the records of one reign. A log that does not remember so far back cannot object.
-fn fits_until(log: &Log, name: &Name) -> Offset {
-    match name.last {
-        Some(last) if name.end > log.end() || log.reign_at(name.end - 1).is_some() => {
-            log.end_of_reign(last).map_or(0, |end| end.min(name.end))
-        }
-        _ => name.end,
     }
 }

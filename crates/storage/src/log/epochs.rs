@@ -140,7 +140,25 @@ fn since(beginnings: &[Beginning], reign: Reign) -> Option<&[Beginning]> {
     beginnings.get(at).is_some_and(|it| it.reign == reign).then(|| &beginnings[at..])
 }
 
+/// Two logs agree as far as both have the records of one reign. One that does not remember so far back cannot object.
+fn agrees_until(beginnings: &[Beginning], our_end: Offset, last: Reign, end: Offset) -> Offset {
+    let reached = before(beginnings, our_end);
+    if end <= our_end && before(reached, end).is_empty() {
+        return end;
+    }
+    end_of_reign(reached, our_end, last).map_or(0, |ours| ours.min(end))
+}
+
+fn end_of_reign(reached: &[Beginning], end: Offset, reign: Reign) -> Option<Offset> {
+    since(reached, reign).map(|it| it.get(1).map_or(end, |next| next.from))
+}
+
 impl History {
+    /// See [`Log::agrees_until`].
+    pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
+        agrees_until(&self.beginnings, self.end, last, end)
+    }
+
     /// What a log that ends here is to expect, once it leads.
     pub fn of_leader(epoch: LeaderEpoch, writer: Incarnation, end: Offset) -> Self {
         let reign = Reign { epoch, writer: Some(writer) };
@@ -192,7 +210,12 @@ impl Log {
     }
 
     pub fn end_of_reign(&self, reign: Reign) -> Option<Offset> {
-        since(self.reached(), reign).map(|it| it.get(1).map_or(self.end(), |next| next.from))
+        end_of_reign(self.reached(), self.end(), reign)
+    }
+
+    /// How far this log may share the records that end at `end`, with one of the reign `last`.
+    pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
+        agrees_until(&self.state.epochs.0, self.end(), last, end)
     }
 
     /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.

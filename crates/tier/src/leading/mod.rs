@@ -191,11 +191,13 @@ impl Leading {
             else {
                 continue;
             };
+            let history = log.history_for(None);
             let (purpose, work) = match led.has_gap(log) {
-                true => {
-                    (Purpose::Gap(log.start()), Work::List { after: led.wanted.end, before: 0, time: None })
-                }
-                false => (Purpose::Sweep(led.recorded), Work::Sweep(led.recorded.start)),
+                true => (
+                    Purpose::Gap(log.start()),
+                    Work::List { history, after: led.wanted.end, before: 0, time: None },
+                ),
+                false => (Purpose::Sweep(led.recorded), Work::Sweep(history, led.recorded.start)),
             };
             led.is_listing = true;
             self.listings

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Offset, PartitionId, earliest, mark};
 use shoal_metadata::BadObject;
-use shoal_storage::AbortedBatches;
+use shoal_storage::{AbortedBatches, History};
 
 use super::MOST_LOADS;
 use super::cache::{ByOffsets, Cache, Cached, Kind, Object, ROOM};
@@ -30,7 +30,7 @@ pub struct Load {
 
 pub enum What {
     /// Objects for all before this offset were in the store when it was asked for. It may be for a search by time.
-    Listing(Offset, Option<i64>),
+    Listing(Offset, Option<i64>, History),
     Index(Box<Name>),
     Blocks(Arc<Object>, Vec<Block>),
 }
@@ -82,7 +82,12 @@ impl Load {
 
     fn work(&self) -> Work {
         match &self.what {
-            &What::Listing(before, time) => Work::List { after: self.offsets.start, before, time },
+            What::Listing(before, time, history) => Work::List {
+                history: history.clone(),
+                after: self.offsets.start,
+                before: *before,
+                time: *time,
+            },
             What::Index(name) => Work::Index(name.clone()),
             What::Blocks(object, blocks) => {
                 Work::Blocks(object.name.into(), blocks.clone(), self.offsets.end)
@@ -141,7 +146,7 @@ impl Loads {
         };
         self.failing.remove(&id);
         match (load.what, outcome) {
-            (What::Listing(before, _), Outcome::Listing(listing)) => {
+            (What::Listing(before, ..), Outcome::Listing(listing)) => {
                 let offsets = listing.after..listing.reach().min(before).max(listing.after + 1);
                 cache.insert(now, id, offsets, Cached::Listing(listing.into()));
             }

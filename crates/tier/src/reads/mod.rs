@@ -112,7 +112,7 @@ impl Reads {
                 Step::Coming { since, .. } => break self.waiting(place, since),
                 Step::Failed => break Remote::Unavailable,
                 Step::Needs(mut load, _) => {
-                    if let What::Listing(_, bisects_for) = &mut load.what {
+                    if let What::Listing(_, bisects_for, _) = &mut load.what {
                         (*bisects_for, has_bisected) = (time.filter(|_| !has_bisected), true);
                     }
                     break if self.loads.ask(place.now, load) {
@@ -179,7 +179,13 @@ impl Reads {
         }
         match self.progress(id, Kind::Listing, offset) {
             Some(Step::Coming { since, .. }) => Step::Coming { since, until: None, bytes: 0 },
-            _ => Step::Needs(place.load(offset..offset + 1, What::Listing(place.log.start(), None)), 0),
+            _ => Step::Needs(
+                place.load(
+                    offset..offset + 1,
+                    What::Listing(place.log.start(), None, place.log.history_for(None)),
+                ),
+                0,
+            ),
         }
     }
 

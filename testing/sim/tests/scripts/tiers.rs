@@ -99,6 +99,27 @@ fn an_upload_of_records_that_were_lost_is_never_served() {
     }
 }
 
+/// Seed 160006705 of 757a416d.
+#[test]
+fn an_object_is_found_behind_a_page_of_uploads_that_were_lost() {
+    let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();
+    apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+        (producer.record_bytes, producer.least_record_bytes) = (300, 300);
+        while producer.write().await < 80 {}
+        sim.expect(secs(15), "they are uploaded", || sim.objects().len() >= 80).await;
+
+        sim.waive("t");
+        sim.lose_requests(A, |_| false);
+        lose_every_log(sim, &partition).await;
+        sim.scribble(&partition, 100).await;
+        await_trimming(sim, &partition, 100).await;
+        let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(Vec::from_iter(served.iter().map(|it| it.header().end_offset())), [100]);
+    });
+}
+
 #[test]
 fn objects_that_old_metadata_does_not_know_are_found_again() {
     for known in [0, 10] {
