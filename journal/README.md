@@ -140,6 +140,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
+- [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
