@@ -35,7 +35,9 @@ class Engine:
         hosts = [f"{host(network)} {' '.join(aliases)}\n" for network, aliases, _ in self.containers.values()]
         (self.folder / "etc/hosts").write_text("".join(["127.0.0.1 localhost\n", *hosts]))
         sh(f"install -d -o {USER} {self.folder / name}")
-        self.cluster.running[name] = launch(self.inside(name, "broker"), self.folder / f"{name}.log", self.containers[name][2])
+        self.cluster.running[name] = launch(
+            self.inside(name, "broker"), self.folder / f"{name}.log", self.containers[name][2]
+        )
         routes = [f"listen p{port}\n bind {outer}\n server it {host(network)}:{port}\n" for outer, port in published]
         (config := self.folder / f"{name}.cfg").write_text("".join(["global\n maxconn 100\n", *routes]))
         self.proxies[name] = routes and subprocess.Popen(["haproxy", "-q", "-db", "-f", config])
@@ -104,7 +106,9 @@ def start_pod(engine, index, network, spec):
 
 def is_ready(network, scheme):
     """The kubelet checks no certificate."""
-    return urllib.request.urlopen(f"{scheme}://{host(network)}:9094/readyz", timeout=4, context=ssl._create_unverified_context())
+    return urllib.request.urlopen(
+        f"{scheme}://{host(network)}:9094/readyz", timeout=4, context=ssl._create_unverified_context()
+    )
 
 
 @case
@@ -121,7 +125,9 @@ def stateful_set(cluster):
     assert engine.give("shoal-0", "topic create trips --partitions 6", said := []), said
 
     tls, names = engine.folder / "etc/shoal/tls", ",".join(f"IP:127.0.2.{index + 1}" for index in pods)
-    sh(f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shoal -addext subjectAltName={names} -keyout {tls}/tls.key -out {tls}/tls.crt")
+    sh(
+        f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shoal -addext subjectAltName={names} -keyout {tls}/tls.key -out {tls}/tls.crt"
+    )
     (tls / "tls.key").chmod(0o644)
     for index in reversed(pods):
         start_pod(engine, index, index + 4, {key: more[key] + spec[key] for key in ("env", "ports")})
