@@ -8,7 +8,7 @@ neighbours), [scale.md](../docs/scale.md), [retention.md](../docs/retention.md),
 
 Most of this page is of `c366795`. The losses of a rack and of a machine, with stock clients too, were [measured again later](#losses-of-power-on-a-later-build).
 
-![The wait second by second through a rack loss](../docs/benchmarks/rack-loss.svg)
+![The wait second by second through a rack loss](first-series/rack-loss.svg)
 
 When the controller's rack lost power, the p99 over the minute was 54 to 73 ms, against the baseline's 82 to 93 ms and Kafka's 7.4 to
 16.8 s. Read that with the longest wait, 1.3 s against Kafka's 10 to 20 s: writes caught at the dead rack still wait out the client's 1 s
@@ -48,7 +48,7 @@ cargo xtask compare run > runs.csv       # Kafka, the baseline and Shoal in turn
 cargo xtask compare report runs.csv      # the tables below, and the plot
 ```
 
-Name workloads after `run` for a part of it. Our runs are in [benchmarks/runs.csv](../docs/benchmarks/runs.csv), and none that ended was left out or
+Name workloads after `run` for a part of it. Our runs are in [runs.csv](first-series/runs.csv), and none that ended was left out or
 repeated. The series `final` is of commit c366795. To save time, it has no baseline in `rolling` and `three-cores`, and no Kafka in stalls,
 stale-leader and blackout. There Kafka took turns with an earlier commit, in the series `faults-1`.
 
@@ -268,7 +268,7 @@ A goal is met only if the worst run meets it, and no run has a failed write or a
 ## Losses of power, on a later build
 
 Three runs of each, in turn, on quiet machines of 32 cores: one machine for the two rack workloads, and another for `machine-loss`. Shoal had a warm-up of 20 s and Kafka one of 60 s. No run had a
-violation. In `rack-loss-stock` the rack stays away for 45 s, and only the later build has floating addresses. [power-loss.csv](../docs/benchmarks/power-loss.csv) has every figure.
+violation. In `rack-loss-stock` the rack stays away for 45 s, and only the later build has floating addresses. [power-loss.csv](first-series/power-loss.csv) has every figure.
 
 ```text
 cargo xtask yardstick run rack-loss-stock target/release/shoal --warmup 20 --repeat 3
@@ -304,7 +304,7 @@ That was at commit f5f77bc. The load is not the yardstick's, so compare these ro
 
 ## Earlier runs
 
-[benchmarks/earlier-runs.csv](../docs/benchmarks/earlier-runs.csv) has a first series, of several commits, in which Kafka was often cold. Shoal's
+[earlier-runs.csv](first-series/earlier-runs.csv) has a first series, of several commits, in which Kafka was often cold. Shoal's
 rack-loss p99 was then 72 to 114 ms, and its steady p99 23 to 49 ms at 128 to 140 µs a message.
 
 On an overloaded machine the baseline once **failed nine writes** in a rack loss. We put that down to a bug that is

@@ -3,7 +3,7 @@
 from math import log10
 
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 860, 420, 64, 840, 64, 370
-KAFKA_COLOUR, COLOURS = "#d55e00", {"baseline": "#999999", "shoal": "#0072b2"}
+KAFKA_COLOUR, COLOURS = "#d55e00", {"6c9468c": "#999999", "cfeff3c": "#009e73", "shoal": "#0072b2"}
 LEAST_MS, MOST_MS = 5, 50_000
 GRID = {10: "10 ms", 100: "100 ms", 1_000: "1 s", 10_000: "10 s"}
 

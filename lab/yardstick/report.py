@@ -6,7 +6,7 @@ from math import isnan, nan
 
 import plot
 import systems
-from series import FIGURES, PLOTTED, SERIES
+from series import EARLIER, FIGURES, PLOTTED, SERIES
 
 # Every run has these, but they say little of a small cluster.
 ONLY_WITH_A_GOAL = {"form_cluster_s", "create_topics_s"}
@@ -24,7 +24,7 @@ def row(*cells):
 
 def verdicts(name, series, runs):
     """A goal is met only if every run of Shoal meets it, and finishes with no failed write and no violation."""
-    shoal, baseline = ([run for run in runs if run["system"] == system] for system in ("shoal", "baseline"))
+    shoal, *earlier = ([run for run in runs if run["system"] == system] for system in ("shoal", *EARLIER))
     kafka = [run for run in runs if run["system"] in systems.KAFKAS]
     sound = all(run["failed"] == run["violations"] == "0" for run in shoal)
     for figure, limit in SERIES[name].goals if shoal else []:
@@ -40,7 +40,7 @@ def verdicts(name, series, runs):
             limit, goal = limit * theirs, f"{sign} {limit} of Kafka's"
         met = sound and (ours >= limit if sign == "≥" else ours <= limit)
         verdict = "no Kafka to compare with" if isnan(limit) else "met" if met else "**missed**"
-        yield row(name, series, FIGURES[figure], goal, cell(ours), cell(worst(baseline)), cell(theirs), verdict)
+        yield row(name, series, FIGURES[figure], goal, cell(ours), *map(cell, map(worst, earlier)), cell(theirs), verdict)
 
 
 def table(name, runs):
@@ -62,8 +62,8 @@ def write(path):
             groups.setdefault((run["workload"], run["series"]), []).append(run)
     groups = sorted(groups.items(), key=lambda group: list(SERIES).index(group[0][0]))
 
-    print(row("Workload", "Series", "Figure", "Goal", "Shoal's worst", "Baseline's worst", "Kafka's best", ""))
-    print("|---|---|---|--:|--:|--:|--:|---|")
+    print(row("Workload", "Series", "Figure", "Goal", "Shoal's worst", *(f"{it}'s worst" for it in EARLIER), "Kafka's best", ""))
+    print("|---|---|---|" + "--:|" * (3 + len(EARLIER)) + "---|")
     for (name, series), runs in groups:
         for verdict in verdicts(name, series, runs):
             print(verdict)

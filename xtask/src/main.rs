@@ -42,8 +42,8 @@ name a task:
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";
-/// The first whole version, as in `lab/yardstick/series.py`.
-const BASELINE: &str = "6c9468c";
+/// Built for comparison, as in `lab/yardstick/series.py`.
+const EARLIER: [&str; 2] = ["6c9468c", "cfeff3c"];
 const LAST_RELEASE: &str = include_str!("../last-release.txt").trim_ascii();
 
 fn main() -> ExitCode {
@@ -107,9 +107,10 @@ fn measure_with_librdkafka(script: &str, arguments: &[String]) -> Result<ExitCod
 }
 
 fn compare(arguments: &[String]) -> Result<ExitCode> {
-    let given = |word: &str| arguments.iter().any(|argument| argument == word);
-    if given("run") && !given("--baseline") {
-        build_commit(BASELINE, "target/baseline")?;
+    if arguments.first().is_some_and(|first| first == "run") {
+        for commit in EARLIER {
+            build_commit(commit, &format!("target/{commit}"))?;
+        }
     }
     measure("lab/yardstick/compare", arguments)
 }
