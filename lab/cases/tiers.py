@@ -1,5 +1,6 @@
 """Tiered topics, with a folder for their store, while an operator works and disks are lost."""
 
+import signal
 import time
 
 from doors import do
@@ -164,3 +165,34 @@ def deleted_topic_leaves_no_objects(cluster):
         [cluster.start(broker) for broker in (1, 2, 3)],
     )
     return not until(90, lambda: not list(store.glob("*/*/0/*"))) and "its objects are there after 90 s"
+
+
+@case
+def store_is_moved(cluster):
+    """T1, T8. The brokers are first started with a mistyped folder, which `shoal status` must say, and then with the copy."""
+    store = with_store(cluster, 3)
+    values = fill(cluster, 0, 100)
+    await_cold(cluster, 90)
+    for folder in ["mistyped"] * FAULT + ["copy"]:
+        cluster.end(1, 2, 3, how=signal.SIGTERM)
+        store.rename(cluster.folder / folder) if folder == "copy" else (cluster.folder / folder).mkdir()
+        cluster.environment["SHOAL_OBJECT_STORE"] = str(cluster.folder / folder)
+        [cluster.start(broker) for broker in (1, 2, 3)]
+        values += fill(cluster, len(values), 50)
+        if folder != "copy" and not until(40, lambda: "lacks the cluster's marker" in cluster.cli("status").stdout):
+            return f"the status says {cluster.cli('status').stdout}"
+    await_cold(cluster, len(values) - 10)
+    return unless_read(cluster, "t", values) or not cluster.healthy() and "the alarm stays"
+
+
+@case
+def new_copy_takes_nothing_cold(cluster):
+    """T7. A replaced disk is searched for the records that are only in the store."""
+    with_store(cluster, 3)
+    values = fill(cluster, 0, 100)
+    await_cold(cluster, 90)
+    cluster.end(1), cluster.wipe(1), cluster.start(1)
+    assert cluster.healthy() and until(40, lambda: cluster.leader("t") == 1), "it does not lead again"
+    held = b"".join(file.read_bytes() for file in cluster.data(1).rglob("*") if file.is_file())
+    copied = sum(value.encode() in held for value in values[1:50])
+    return copied and f"{copied} cold records were copied" or unless_read(cluster, "t", values)

@@ -12,6 +12,8 @@ from shoal_rig import client
 from shoal_rig.codec import CONTROL, TRANSACTIONAL, about, batch_of, blob, compact_string, pack, string
 from shoal_rig.shell import until
 
+RETRIABLE, INVALID_REQUEST, INVALID_TXN_STATE, INVALID_TRANSACTION_TIMEOUT = (14, 15, 16, 51), 42, 48, 50
+
 
 def servers(cluster):
     return {"bootstrap.servers": ",".join(map(host, cluster.running)), "log_level": 0, "reconnect.backoff.max.ms": 500}
@@ -354,3 +356,53 @@ def librdkafka_hangs_after_a_blackout(cluster):
         if not until(30, lambda: len(commits) > before):
             assert worker.is_alive(), "the producer has failed"
             return "it has committed nothing for 30 s in a healthy cluster"
+
+
+@case
+def commit_is_retried_after_a_crash(cluster):
+    """X7. The coordinator is killed with the transaction open, and again just after its commit. The commit is then repeated."""
+    cluster.grow(1), cluster.create("t")
+    writer = ByHand("a")
+
+    def after_a_crash(request):
+        FAULT and (cluster.end(1), cluster.start(1), cluster.healthy())
+        writer.link = writer.connect()
+        return until(20, lambda: (error := request()) not in RETRIABLE and [error])
+
+    assert writer.add() == writer.write(b"x") == 0
+    told = [after_a_crash(lambda: writer.end(commit)) for commit in (True, True, False)]
+    return told != [[0], [0], [INVALID_TXN_STATE]] and f"it is told {told}" or unless_read(cluster, "t", ["x"])
+
+
+@case
+def open_transactions_outlive_every_coordinator(cluster):
+    """X7. Ten are open while each broker is killed in turn."""
+    cluster.grow(3), cluster.create("t")
+    writers = [producer(cluster, str(n), **{"transaction.timeout.ms": 200_000}) for n in range(10)]
+    for n, writer in enumerate(writers):
+        begin(writer, str(n), "t")
+    for broker in (1, 2, 3) * FAULT:
+        cluster.end(broker), time.sleep(6), cluster.start(broker), cluster.healthy()
+    try:
+        [writer.commit_transaction(30) for writer in writers]
+    except KafkaException as failure:
+        return f"a commit fails: {failure}"
+    return unless_read(cluster, "t", list(map(str, range(10))))
+
+
+@case
+def operator_ends_a_transaction(cluster):
+    """X10. It is listed and aborted, and its producer is fenced. Ids and time-outs at their limits are taken, and those past them are not."""
+    cluster.grow(1), cluster.create("t")
+    writer = ByHand("biller")
+    assert writer.add() == writer.write(b"aborted") == 0
+    cluster.cli("produce t", "behind\n")
+    if "biller" not in do(cluster, "transaction list") or committed_values(cluster, "t"):
+        return "it is not listed, or holds no reader up"
+    do(cluster, "transaction abort biller")
+    if writer.end(True) == 0 or "biller" in do(cluster, "transaction list"):
+        return "it can still commit, or is still listed"
+    asked = ("x" * 512, 900_000), ("x" * 513, 1000), ("x", 900_001)
+    told = [writer.call(22, 0, string(name) + pack("i", timeout)).take("4xh") for name, timeout in asked]
+    due = [0, INVALID_REQUEST, INVALID_TRANSACTION_TIMEOUT]
+    return told != due and f"at the limits it is told {told}" or unless_read(cluster, "t", ["behind"])

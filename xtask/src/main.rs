@@ -19,7 +19,7 @@ const USAGE: &str = "\
 name a task:
   cargo xtask quick [WORDS]    check Rust's format and lints, and run the tests that need no real cluster
   cargo xtask test [WORDS]     all that CI runs; with words, either runs only the tests whose names hold one
-  cargo xtask long             every case, fresh inputs, the audit, the storm and every planted bug (hours)
+  cargo xtask long [CHECKS]    every case, fresh inputs, the audit, the storm and every planted bug (hours)
   cargo xtask fetch            only fetch what the tests need
   cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
@@ -29,7 +29,7 @@ name a task:
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
-                               (with `--share K/N` first, N runs divide the bugs among them)
+                               (first `--tested` if the suite has passed, and `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
@@ -58,7 +58,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
         Some((task, rest)) if task == "quick" => suite::quick(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "test" => suite::test(rest).map(|()| ExitCode::SUCCESS),
-        Some((task, [])) if task == "long" => suite::long().map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "long" => suite::long(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => tools::fetch().map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "python" => suite::lints::python().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),

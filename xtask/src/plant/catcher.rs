@@ -12,6 +12,8 @@ use crate::{SEEDS, cargo};
 /// The quorum's own scripts can time a fault to a single Raft message.
 const SCRIPTS: &str = "--package shoal-sim --package shoal-quorum --profile sim \
     --test scripts --test regressions --test cluster";
+/// Most bugs fail one of these, which is quicker than building the scripts.
+const FIRST_SEEDS: &str = "0..200";
 
 /// A patch names each of its catchers on a line that begins with `Caught by:`, and every one must catch it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,10 +55,13 @@ impl Catcher {
     pub fn hunt(&self, scratch: &Path) -> Result<Vec<String>> {
         match self {
             Self::Simulator => {
-                let scripts = failed_tests(scratch, &format!("{SCRIPTS} -- --skip chaos::"))?;
-                Ok(lowest_failed_seed(scratch)?.into_iter().chain(scripts).collect())
+                let mut findings = Vec::from_iter(lowest_failed_seed(scratch, FIRST_SEEDS)?);
+                if findings.is_empty() {
+                    findings = failed_tests(scratch, &format!("{SCRIPTS} -- --skip chaos::"))?;
+                }
+                if findings.is_empty() { Self::Seeds.hunt(scratch) } else { Ok(findings) }
             }
-            Self::Seeds => Ok(Vec::from_iter(lowest_failed_seed(scratch)?)),
+            Self::Seeds => Ok(Vec::from_iter(lowest_failed_seed(scratch, SEEDS)?)),
             Self::Tests(arguments) => failed_tests(scratch, arguments),
             Self::Fuzzer(arguments) => fuzzer_findings(scratch, arguments),
         }
@@ -74,12 +79,12 @@ impl fmt::Display for Catcher {
     }
 }
 
-fn lowest_failed_seed(scratch: &Path) -> Result<Option<String>> {
+fn lowest_failed_seed(scratch: &Path, seeds: &str) -> Result<Option<String>> {
     stdout_of(&mut in_scratch(
         scratch,
         "build --package shoal-sim --package shoal-quorum --profile sim --bins",
     ))?;
-    let run = Command::new(scratch.join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
+    let run = Command::new(scratch.join("target/sim/shoal-sim")).args([seeds, "--fail-fast"]).output()?;
     let failed_seed = |line: &str| {
         let (seed, _) = line.strip_prefix("seed ")?.split_once(": ")?;
         Some((seed.parse::<u64>().ok()?, line.to_owned()))

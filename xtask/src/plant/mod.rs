@@ -22,9 +22,14 @@ const CLIENTS: [&str; 7] =
     ["last-release", "s3-server", "go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
 /// With no names, plants every bug. `--share K/N` takes every Nth of them from the Kth on, in a scratch copy of its own.
+/// Before that, `--tested` says that the suite has passed on this tree, so no catcher is first run without a bug.
 ///
 /// Whatever goes wrong with one bug is reported at the end, and the others are still tried.
 pub fn plant(arguments: &[String]) -> Result<()> {
+    let (is_tested, arguments) = match arguments {
+        [flag, rest @ ..] if flag == "--tested" => (true, rest),
+        all => (false, all),
+    };
     let ((share, shares), names) = match arguments {
         [flag, share, names @ ..] if flag == "--share" => (parse_share(share)?, names),
         names => ((1, 1), names),
@@ -37,7 +42,7 @@ pub fn plant(arguments: &[String]) -> Result<()> {
     let (mut sound, mut failures, mut caught) = (BTreeSet::new(), Vec::new(), 0);
     for name in names.iter().skip(share - 1).step_by(shares) {
         println!("{name}");
-        match try_bug(&scratch, name, &mut sound) {
+        match try_bug(&scratch, name, is_tested, &mut sound) {
             Ok(()) => caught += 1,
             Err(why) => {
                 println!("    NOT CAUGHT: {why:#}");
@@ -56,13 +61,13 @@ fn parse_share(text: &str) -> Result<(usize, usize)> {
 }
 
 /// `sound` holds the catchers that have been seen to pass with no bug planted.
-fn try_bug(scratch: &Path, name: &str, sound: &mut BTreeSet<Catcher>) -> Result<()> {
+fn try_bug(scratch: &Path, name: &str, is_tested: bool, sound: &mut BTreeSet<Catcher>) -> Result<()> {
     let file = format!("{BUGS}/{name}.patch");
     let patch = fs::read_to_string(root().join(&file)).with_context(|| format!("cannot read {file}"))?;
     apply(scratch, &file, &["--check"]).with_context(|| format!("bring {file} up to date"))?;
     let catchers = Catcher::named_in(&patch).with_context(|| format!("in {file}"))?;
     for catcher in &catchers {
-        if !sound.contains(catcher) {
+        if !is_tested && !sound.contains(catcher) {
             let findings = catcher.hunt(scratch)?;
             ensure!(findings.is_empty(), "{catcher} fails with no bug planted:\n{}", findings.join("\n"));
             sound.insert(catcher.clone());

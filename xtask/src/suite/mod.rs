@@ -32,20 +32,36 @@ pub fn test(words: &[String]) -> Result<()> {
     run_tests(tests, &[Clock::Simulated, Clock::Real], words)
 }
 
-/// Each check runs whatever became of those before it.
-pub fn long() -> Result<()> {
+type Check = fn() -> Result<()>;
+
+const LONG: [(&str, Check); 9] = [
+    ("cases", || run_tests(catalogue::every_case()?, &[Clock::Real], &[])),
+    ("fresh", || fresh::fresh(&[])),
+    ("audit", || {
+        let flags = "--transactions --tiering --upgrade-from target/last-release/shoal";
+        run(&mut catalogue::audit("audit", flags)?)
+    }),
+    ("storm", || storm("storm", "--minutes 30 --locked --tiered")),
+    ("squall", || storm("squall", "")),
+    ("pairs", || storm("pairs", "")),
+    ("rebuilds", || storm("rebuilds", "")),
+    ("old-clusters", crate::old_clusters),
+    ("plant", || plant::plant(&[])),
+];
+
+/// Runs the checks that are named, or all. Each runs whatever became of those before it.
+pub fn long(names: &[String]) -> Result<()> {
+    let known = LONG.map(|(name, _)| name);
+    ensure!(names.iter().all(|name| known.contains(&&**name)), "the long checks are {}", known.join(", "));
     ensure!(rustix::process::geteuid().is_root(), "the long checks need root");
-    prepare(false)?;
+    tools::fetch()?;
     run(&mut cargo("build --release --locked --package shoal"))?;
-    all([
-        catalogue::every_case().and_then(|cases| run_tests(cases, &[Clock::Real], &[])),
-        fresh::fresh(&[]),
-        catalogue::audit("audit", "--transactions --tiering --upgrade-from target/last-release/shoal")
-            .and_then(|mut audit| run(&mut audit)),
-        run(&mut catalogue::python("lab/storm/storm target/release/shoal --minutes 30")),
-        crate::old_clusters(),
-        plant::plant(&[]),
-    ])
+    let chosen = LONG.iter().filter(|(name, _)| names.is_empty() || names.iter().any(|it| it == name));
+    all(Vec::from_iter(chosen.map(|(_, check)| check())))
+}
+
+fn storm(tool: &str, flags: &str) -> Result<()> {
+    run(&mut catalogue::python(&format!("lab/storm/{tool} target/release/shoal {flags}")))
 }
 
 fn prepare(with_lints: bool) -> Result<Vec<Test>> {

@@ -1,0 +1,268 @@
+"""docs/coming-from-kafka.md, followed by a user: a move from a real Kafka, and a standby."""
+
+import shutil
+import subprocess
+import threading
+import time
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
+from copies import crash_one, second_cluster
+from doors import do
+from rig import FAULT, HERE, ask, case, host
+from shoal_rig.codec import about, batch, blob, pack
+from shoal_rig.shell import until
+from transactions import begin, producer, servers, unless_read
+
+POLICY_VIOLATION = 44
+KAFKA = {"bootstrap.servers": f"{host(9)}:9092", "log_level": 0}
+PROPERTIES = f"""
+process.roles=broker,controller
+node.id=1
+controller.quorum.voters=1@{host(9)}:9093
+controller.listener.names=CONTROLLER
+listeners=PLAINTEXT://{host(9)}:9092,CONTROLLER://{host(9)}:9093
+offsets.topic.replication.factor=1
+offsets.topic.num.partitions=2
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+transaction.state.log.num.partitions=2
+group.initial.rebalance.delay.ms=0
+log.cleaner.backoff.ms=500
+log.retention.hours=720
+"""
+
+
+def start_kafka(cluster):
+    (properties := cluster.folder / "kafka.properties").write_text(f"{PROPERTIES}log.dirs={cluster.folder}/kafka")
+    java = ["java", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{HERE.parents[1]}/target/java-tools/*"]
+    form = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", properties]
+    subprocess.run([*java, *form], check=True, capture_output=True)
+    with open(cluster.folder / "kafka.log", "w") as log:
+        subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log)
+    (admin := AdminClient(KAFKA)).list_topics(timeout=120)
+    return admin
+
+
+def addresses(cluster):
+    return ",".join(f"{host(broker)}:9092" for broker in cluster.running)
+
+
+def mirror(source, target, flags=""):
+    with open(target.folder / "mirror.log", "a") as log:
+        line = [target.shoal, "mirror", "--from", source, "--bootstrap", addresses(target), *flags.split()]
+        return subprocess.Popen(line, stdout=log, stderr=log)
+
+
+def everything(settings, topic, isolation="read_committed"):
+    """All that a consumer can see of each record, by its partition and offset."""
+    reading = {"group.id": "-", "enable.partition.eof": True, "enable.auto.commit": False, "isolation.level": isolation}
+    consumer, found = Consumer({**settings, **reading}), {}
+    left = set(consumer.list_topics(topic, 30).topics[topic].partitions)
+    consumer.assign([TopicPartition(topic, index, -2) for index in left])
+    while left:
+        assert (it := consumer.poll(30)) is not None, f"{topic} cannot be read to its end"
+        if it.error():
+            assert it.error().name() == "_PARTITION_EOF", it.error()
+            left.discard(it.partition())
+        else:
+            found[it.partition(), it.offset()] = it.timestamp(), it.key(), it.value(), it.headers()
+    return found
+
+
+def unless_equal(topic, due, found):
+    if wrong := sorted(place for place in due.keys() | found.keys() if due.get(place) != found.get(place)):
+        return f"{len(wrong)} of {len(due)} records of {topic} differ, first at {wrong[0]}"
+
+
+def read_as_group(settings, topic, most):
+    """The places of the records that a new member gets. It commits them, and leaves."""
+    member = Consumer({**settings, "group.id": "g", "auto.offset.reset": "earliest"})
+    member.subscribe([topic])
+    places = []
+    while len(places) < most and (it := member.poll(5 if places else 40)) is not None:
+        places.append((it.partition(), it.offset()))
+    member.close()
+    return places
+
+
+def commit(settings, offset, topic="t"):
+    consumer = Consumer({**settings, "group.id": "g"})
+    consumer.commit(offsets=[TopicPartition(topic, 0, offset, "a note")], asynchronous=False)
+
+
+def committed(settings, topic="t"):
+    consumer = Consumer({**settings, "group.id": "g"})
+    (found,) = consumer.committed([TopicPartition(topic, 0)], 30)
+    return found.offset, found.metadata
+
+
+def write_all_kinds(rounds):
+    codecs = [
+        Producer({**KAFKA, "compression.type": it, "enable.idempotence": True})
+        for it in ("none", "gzip", "snappy", "lz4", "zstd")
+    ]
+    (biller := Producer({**KAFKA, "transactional.id": "a"})).init_transactions(60)
+    for turn in range(rounds):
+        writer = codecs[turn % 5]
+        for n in range(30):
+            writer.produce(
+                "plain",
+                f"{turn}.{n}" * n or None,
+                headers={"n": str(n), "none": None},
+                partition=n % 3,
+                timestamp=int(time.time() - n) * 1000,
+            )
+            writer.produce("keyed", f"{turn}.{n}" if n % 7 else None, str(turn * n % 50))
+        writer.produce("stamped", "x")
+        assert writer.flush(60) == 0
+        begin(biller, str(turn), "billed")
+        (biller.commit_transaction if turn % 3 else biller.abort_transaction)(60)
+        time.sleep(0.2)
+
+
+@case
+def move_from_kafka_keeps_every_offset(cluster):
+    """M1, M2. Every kind of record is written to Kafka, while the mirror and Shoal's brokers are killed. A group then moves."""
+    cluster.grow(3)
+    admin, source = start_kafka(cluster), KAFKA["bootstrap.servers"]
+    configs = {
+        "plain": {},
+        "keyed": {"cleanup.policy": "compact", "segment.ms": "500", "min.cleanable.dirty.ratio": "0.01"},
+        "stamped": {"message.timestamp.type": "LogAppendTime"},
+        "billed": {},
+        "large": {"max.message.bytes": "6000000"},
+        "emptied": {},
+    }
+    made = admin.create_topics(
+        [NewTopic(name, 3 if name == "plain" else 1, 1, config=it) for name, it in configs.items()]
+    )
+    [topic.result() for topic in made.values()]
+    writer = Producer({**KAFKA, "message.max.bytes": 6000000})
+    writer.produce("large", b"x" * 5_000_000), writer.produce("emptied", "x"), writer.flush(60), write_all_kinds(10)
+    [
+        it.result()
+        for it in admin.delete_records([TopicPartition("plain", 0, 3), TopicPartition("emptied", 0, 1)]).values()
+    ]
+    (load := threading.Thread(target=write_all_kinds, args=[40])).start()
+    running = mirror(source, cluster, "--copies 3")
+    while load.is_alive():
+        time.sleep(2)
+        if FAULT:
+            running.kill(), crash_one(cluster)
+            running = mirror(source, cluster, "--copies 3")
+    admin.create_partitions([NewPartitions("plain", 4)])["plain"].result()
+    assert until(20, lambda: len(writer.list_topics("plain", 20).topics["plain"].partitions) == 4)
+    writer.produce("plain", "in a new partition", partition=3), writer.flush(60)
+    places = read_as_group(KAFKA, "plain", 555)
+    assert cluster.healthy()
+    if (promoted := cluster.cli(f"mirror promote --from {source}")).returncode:
+        return f"it is not promoted: {promoted.stderr}"
+    for topic in configs:
+        for isolation in "read_committed", "read_uncommitted":
+            due, found = everything(KAFKA, topic, isolation), everything(servers(cluster), topic, isolation)
+            if topic == "keyed":  # Each side compacts in its own time.
+                due, found = ({it[1]: (place, it) for place, it in side.items()} for side in (due, found))
+            if wrong := unless_equal(topic, due, found):
+                return wrong
+    new = Producer({**servers(cluster), "enable.idempotence": True})
+    new.produce("plain", "new", partition=0), new.produce("emptied", "new"), new.flush(30)
+    places += read_as_group(servers(cluster), "plain", 10**6)
+    if sorted(places) != (due := sorted([*everything(KAFKA, "plain"), (0, 500)])):
+        return f"the group got {len(places)} records for {len(due)}, and differs in {sorted({*places} ^ {*due})[:5]}"
+    if (offsets := list(everything(servers(cluster), "emptied"))) != [(0, 1)]:
+        return f"a topic that was empty at offset 1 goes on with {offsets}"
+    (answer,) = (here := AdminClient(servers(cluster))).describe_configs([ConfigResource("topic", "plain")]).values()
+    if (retention := answer.result()["retention.ms"].value) != str(720 * 3_600_000):
+        return f"the inherited retention has become {retention} ms"
+    copies = len(here.list_topics("plain", 20).topics["plain"].partitions[3].replicas)
+    return (
+        copies != 3
+        and f"the new partition has {copies} copies"
+        or running.wait(30)
+        and "the mirror ends with a failure"
+    )
+
+
+def standby(cluster, records=10):
+    cluster.grow(3), cluster.create("t")
+    second = second_cluster(cluster)
+    assert cluster.write("t", batch(b"k", b"old", records))
+    running = mirror(addresses(cluster), second)
+    assert until(30, lambda: len(second.read("t")) == records), "nothing is copied"
+    return second, running
+
+
+@case
+def copy_waits_for_its_promotion(cluster):
+    """M3. A producer tries the copy. Promotion is tried under a writer, an open transaction, and a group with records left."""
+    second, _ = standby(cluster)
+    promote = lambda: second.cli(f"mirror promote --from {addresses(cluster)}")  # noqa: E731
+    request = pack("hhi", -1, -1, 5000) + about("t", blob(batch(b"k", b"early")))
+    if (error := ask(second.leader("t"), 0, 3, request).partition("h")) != POLICY_VIOLATION:
+        return f"a producer at the copy gets error {error}"
+    over = threading.Event()
+    (
+        writing := threading.Thread(
+            target=lambda: until(99, lambda: cluster.write("t", batch(b"k", b"v")) and over.is_set())
+        )
+    ).start()
+    early = promote().returncode == 0 and "under a writer"
+    over.set(), writing.join(), begin(writer := producer(cluster, "a"), "open", "t")
+    early = early or promote().returncode == 0 and "under an open transaction"
+    writer.commit_transaction(20)
+    (member := Consumer({**servers(cluster), "group.id": "g", "auto.offset.reset": "earliest"})).subscribe(["t"])
+    member.commit(member.poll(30), asynchronous=False)
+    early = early or promote().returncode == 0 and "under a group with records left"
+    member.close()
+    if early or (promoted := promote()).returncode:
+        return f"it is promoted {early}" if early else f"it is not promoted: {promoted.stderr}"
+    wrong = unless_equal("t", everything(servers(cluster), "t"), everything(servers(second), "t"))
+    return wrong or not second.write("t", batch(b"k", b"v")) and "it takes no write after its promotion"
+
+
+@case
+def mirror_never_cuts_its_copy(cluster):
+    """M3. Every disk of the source is put back, and it takes other records at the offsets that it has lost, and beyond them."""
+    second, running = standby(cluster)
+    restart = lambda: ([cluster.start(broker) for broker in (1, 2, 3)], cluster.healthy(5))  # noqa: E731
+    cluster.end(1, 2, 3)
+    for broker in 1, 2, 3:
+        shutil.copytree(cluster.data(broker), cluster.folder / f"{broker}.copy")
+    restart()
+    assert until(20, lambda: cluster.write("t", batch(b"k", b"lost", 10))) and until(
+        30, lambda: "lost" in second.read("t")
+    )
+    copied = second.read("t")
+    if FAULT:
+        running.kill(), cluster.end(1, 2, 3)
+        for broker in 1, 2, 3:
+            cluster.wipe(broker), shutil.copytree(cluster.folder / f"{broker}.copy", cluster.data(broker))
+        restart(), cluster.tell_seeds("adopt")
+        assert until(40, lambda: cluster.write("t", batch(b"k", b"other", 10))) and cluster.write(
+            "t", batch(b"k", b"more")
+        )
+        mirror(addresses(cluster), second)
+        if not until(30, lambda: "other records" in (second.folder / "mirror.log").read_text()):
+            return f"the mirror does not warn, and the copy ends with {second.read('t')[-1]}"
+        if not all(second.cli(f"mirror {it} --from {addresses(cluster)}").returncode for it in ("verify", "promote")):
+            return "the copy passes for an equal one"
+    return unless_read(second, "t", copied)
+
+
+@case
+def standby_is_promoted_by_force(cluster):
+    """M6. The first site is lost with a transaction open, and with a group that is further on than the copy."""
+    second, running = standby(cluster)
+    begin(producer(cluster, "a", **{"transaction.timeout.ms": 600_000}), "open", "t"), commit(servers(cluster), 99)
+    assert until(30, lambda: len(everything(servers(second), "t", "read_uncommitted")) == 11)
+    time.sleep(8)
+    source = addresses(cluster)
+    cluster.end(1, 2, 3)
+    if second.cli(f"mirror status --json --from {source}").returncode != 1:
+        return "the status does not exit with 1"
+    do(second, "mirror promote --force --yes")
+    assert second.write("t", batch(b"k", b"new"))
+    if (offset := committed(servers(second))[0]) > 11:
+        return f"the group is at {offset}, and would miss records"
+    return unless_read(second, "t", ["old"] * 10 + ["new"])
