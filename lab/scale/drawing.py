@@ -27,7 +27,7 @@ def draw(title, log_ticks, header, rows):
     yield text(LEFT, 18, title)
     for level in (10**decade for decade in decades):
         yield f'<path d="M{LEFT} {y(level)}H{RIGHT}" stroke="#ddd"/>' + text(LEFT - 6, y(level) + 4, f"{level:,}", "end")
-    for tick in log_ticks or range(0, int(max(xs)) + 1, 10 if max(xs) < 100 else 20):
+    for tick in log_ticks or range(0, int(max(xs)) + 1, 10 if max(xs) < 100 else 20 if max(xs) < 240 else 60):
         yield text(x(tick), BOTTOM + 16, f"{tick:,}", "middle")
     yield text((LEFT + RIGHT) / 2, BOTTOM + 33, header[0], "middle")
     for n, (name, line, colour) in enumerate(zip(header[1:], lines, COLOURS)):

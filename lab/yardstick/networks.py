@@ -20,6 +20,15 @@ def inside(broker, *command, text=None):
     run("nsenter", f"--net=/run/netns/{broker.name}", *command, text=text)
 
 
+def start_proxy(hosts, certificate, logs, prefix=()):
+    """The hosts are those of brokers 0, 1, 2 and so on."""
+    config, script = logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
+    brokers = [f"{node}={host}" for node, host in enumerate(hosts)]
+    config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(certificate or "")}))
+    with open(logs / "haproxy.log", "w") as log:
+        return subprocess.Popen([*prefix, "haproxy", "-W", "-db", "-f", config], stdout=log, stderr=log)
+
+
 class Plain(Cluster):
     """Nine brokers in three racks behind a router, with nothing that helps a client."""
 
@@ -31,10 +40,7 @@ class Plain(Cluster):
         self.certificate = folder / "certificate.pem" if tls else None
         if tls:
             hosts = [PROXY, *(host for broker in self.brokers for host in (broker.host, broker.floating_ip) if host)]
-            key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {folder}/key.pem"
-            names = "subjectAltName=" + ",".join(f"IP:{host}" for host in hosts)
-            request = f"openssl req -x509 {key} -subj /CN=shoal -addext {names} -addext basicConstraints=CA:FALSE -out {self.certificate}"
-            subprocess.run(request.split(), check=True, capture_output=True)
+            systems.certify(folder, hosts)
 
     def bootstrap_servers(self):
         return ",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.bootstrap)
@@ -99,11 +105,8 @@ class Proxied(Plain):
     def build(self):
         super().build()
         self.router.add_host("proxy", PROXY)
-        config, script = self.logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
-        brokers = [f"{broker.node}={broker.host}" for broker in self.brokers]
-        config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(self.certificate or "")}))
-        with open(self.logs / "haproxy.log", "w") as log:
-            self.proxy = subprocess.Popen(on_host("proxy", self.load_cores, ["haproxy", "-W", "-db", "-f", config]), stdout=log, stderr=log)
+        hosts = [broker.host for broker in self.brokers]
+        self.proxy = start_proxy(hosts, self.certificate, self.logs, on_host("proxy", self.load_cores, []))
 
     def bootstrap_servers(self):
         return f"{PROXY}:{systems.CLIENT_PORT}"

@@ -33,6 +33,7 @@ name a task:
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
+  cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/target.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
   cargo xtask mirror [ARGS]    time the mirror beside MirrorMaker 2 (see docs/coming-from-kafka.md)
@@ -71,6 +72,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => capacity(rest),
+        Some((task, rest)) if task == "target" => target(rest),
         Some((task, rest)) if task == "neighbours" => measure("lab/yardstick/neighbours", rest),
         Some((task, rest)) if task == "mirror" => measure("lab/yardstick/mirror", rest),
         Some((task, rest)) if task == "scale" => measure("lab/scale/scale", rest),
@@ -119,11 +121,24 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
         return measure("lab/yardstick/capacity", arguments);
     }
+    let systems = [format!("{LAST_RELEASE}={}", optimised_last_release()?), "now=target/release/shoal".into()];
+    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+}
+
+/// Unless a run names another binary, its upgrade is from the last release.
+fn target(arguments: &[String]) -> Result<ExitCode> {
+    let mut arguments = arguments.to_vec();
+    if arguments.first().is_some_and(|verb| verb == "run") && !arguments.iter().any(|it| it.starts_with("--old")) {
+        arguments.push(format!("--old={}", optimised_last_release()?));
+    }
+    measure("lab/target/target", &arguments)
+}
+
+/// Builds it, and gives the path of its binary.
+fn optimised_last_release() -> Result<String> {
     let folder = format!("target/{LAST_RELEASE}");
     build_commit(LAST_RELEASE, &folder)?;
-    let systems =
-        [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
-    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+    Ok(root().join(folder).join("target/release/shoal").display().to_string())
 }
 
 fn old_clusters() -> Result<()> {

@@ -85,7 +85,8 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
 fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
-    let wanted: [(&str, &str, Fetch); 3] = [
+    let wanted: [(&str, &str, Fetch); 4] = [
+        ("../../../lab/yardstick/pom.xml", "yardstick/lib", maven),
         ("java/pom.xml", "java-client", maven),
         ("java/tools/pom.xml", "java-tools", maven),
         ("clients/node/package.json", "node-client", npm),

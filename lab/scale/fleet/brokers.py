@@ -43,16 +43,19 @@ class BrokerMachine(Cluster):
             each(Broker.start, self.brokers_here)
             if self.me == self.seeds[0]:
                 systems.found(self.system, self.seeds)
-            faults = self.plan.scenario.get("faults", [])
-            with ThreadPoolExecutor(len(faults) + 1) as pool:
-                harms = pool.map(self.harm, faults)
+            with ThreadPoolExecutor(1) as pool:
+                harms = pool.submit(self.suffer, self.plan.scenario.get("faults", []))
                 self.await_load()
-                suffered = [fault for fault in harms if fault]
+                suffered = harms.result()
             exited = [broker.node for broker in self.brokers_here if broker.process.poll() is not None]
         finally:
             each(Broker.end, self.brokers_here)
             each(lambda broker: shutil.rmtree(broker.folder, ignore_errors=True), self.brokers_here)
         return {"faults": suffered, "exited": exited, "peak_mb": [broker.peak_mb for broker in self.brokers_here]}
+
+    def suffer(self, faults):
+        with ThreadPoolExecutor(len(faults) + 1) as pool:
+            return [fault for fault in pool.map(self.harm, faults) if fault]
 
     def harm(self, fault):
         self.plan.sleep_until(fault["at_s"] - AIM_S)

@@ -55,10 +55,10 @@ class Gauges:
             if every_s:
                 self.over.wait(every_s - self.plan.second() % every_s)
 
-    def knock(self):
+    def knock(self, address=None):
         began = time.monotonic()
         try:
-            socket.create_connection((random.choice(self.others), CLOSED_PORT), KNOCK_LOST_S).close()
+            socket.create_connection((address or random.choice(self.others), CLOSED_PORT), KNOCK_LOST_S).close()
         except ConnectionRefusedError:
             pass
         except OSError:
@@ -79,7 +79,8 @@ class Gauges:
         return {"late_ms": late} if late > 10 else {}
 
     def usage(self):
-        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+        rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
+        ticks = [sum(int(rows[f"cpu{core}"][column]) for core in os.sched_getaffinity(0)) for column in range(1, 9)]
         totals = {"brokers_cpu_s": sum(map(Broker.sample, self.brokers)), "packets": int(self.packets_sent.read_text())}
         spent = [now - then for now, then in zip(ticks, self.ticks or ticks)]
         _user, _nice, _system, idle, waiting, _hard, _soft, stolen = spent

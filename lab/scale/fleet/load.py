@@ -70,17 +70,19 @@ class LoadMachine:
             "waits": [coarsen(second["histogram"]) for second in report["write_by_second"]],
         }
 
+    def run_java(self, workload, log):
+        command = systems.load(workload | {"streams": [self.plan.stream], "measure_at": self.plan.opens}, self.plan.seeds)
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True).stdout
+
     def java(self, log):
-        plan = self.plan
-        share = {"streams": [plan.stream], "share": [self.share, len(self.args.loads)], "measure_at": plan.opens}
-        command = systems.load(plan.scenario | share, plan.seeds)
-        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True).stdout
+        output = self.run_java(self.plan.scenario | {"share": [self.share, len(self.args.loads)]}, log)
         if not (text := output.partition("RESULT ")[2]):
             return None
         report = json.loads(text)
         return {
-            **{key: report[key] for key in ("failed", "read_p99_ms")},
+            **{key: report[key] for key in ("failed", "read_p99_ms", "checked", "unread", "replayed")},
             "failures": report["errors"],
             "violations": report["examples"],
             "waits": [coarsen(second) for second in report["histogram_by_second"]],
+            **{kind: [coarsen(second) for second in report[f"{kind}_by_second"]] for kind in ("reads", "commits")},
         }

@@ -34,7 +34,14 @@ class Plan:
         self.stream = scenario["stream"]
         for key, number in (change.split("=") for change in args.change):
             (scenario if key in scenario else self.stream)[key] = int(number)
+        self.lay_out(args, scenario)
+        self.begin_load_at(args.at + scenario["set_up_s"])
+        # On fewer machines, each broker has the load that it would have at the scenario's own size.
+        self.fraction = len(self.places) / scenario["brokers"]
+        for key in ("topics", "producers", "rate"):
+            self.stream[key] = self.scaled(self.stream[key])
 
+    def lay_out(self, args, scenario):
         self.args, self.is_shoal = args, args.system not in systems.KAFKAS
         self.addresses = {host: socket.gethostbyname(host) for host in args.brokers + args.loads}
         self.seeds = args.brokers[:RACKS]
@@ -44,14 +51,12 @@ class Plan:
             for slot in range(scenario["brokers_a_machine"])
             for index, host in enumerate(args.brokers)
         ]
-        # On fewer machines, each broker has the load that it would have at the scenario's own size.
-        self.fraction = len(self.places) / scenario["brokers"]
-        for key in ("topics", "producers", "rate"):
-            self.stream[key] = self.scaled(self.stream[key])
-        self.opens = args.at + scenario["set_up_s"] + scenario["warmup_s"]
-        self.closes = self.opens + scenario["seconds"]
         # A load that could not start ends the whole run, since machines are paid for by the minute.
         self.load_has_ended = threading.Event()
+
+    def begin_load_at(self, unix_time):
+        self.opens = unix_time + self.scenario["warmup_s"]
+        self.closes = self.opens + self.scenario["seconds"]
 
     def scaled(self, number):
         return max(round(number * self.fraction), 1)

@@ -11,8 +11,8 @@ LONG_WAIT_MS = 3000
 
 
 class Run:
-    def __init__(self, folder):
-        files = sorted(folder.rglob("*.json.gz"))
+    def __init__(self, folder, pattern="*.json.gz"):
+        files = sorted(folder.rglob(pattern))
         self.machines = [json.loads(gzip.decompress(file.read_bytes())) for file in files]
         self.plan = self.machines[0]["plan"]
         self.seconds = range(self.plan["scenario"]["seconds"])
@@ -115,6 +115,18 @@ class Run:
             **{name: on_machines(name, max) for name in ("late_ms", "sync_ms", "round_trip_ms")},
             "knocks_lost": on_machines("knocks_lost", sum),
         }
+
+
+def keep(folder, summary):
+    """Writes it beside the folder, with a line for each key, and returns that file."""
+    lines = (f"{json.dumps(key)}: {json.dumps(value)}" for key, value in summary.items())
+    file = folder.with_name(f"{folder.name}.json")
+    file.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    return file
+
+
+def wait(ms):
+    return "none" if ms is None else "failed" if ms >= 1e6 else f"{ms / 1000:.1f} s" if ms >= 1000 else f"{ms:.0f} ms"
 
 
 def spread(ordered):

@@ -66,7 +66,7 @@ pub fn as_root(tests: fn() -> Result<Vec<Test>>) -> Result<Vec<Test>> {
     Ok(Vec::new())
 }
 
-/// With two short audits.
+/// With two short audits, and a short run of the harder target.
 pub fn cases_of_every_run() -> Result<Vec<Test>> {
     let mut tests = cases("target/debug/shoal", "--every-run --known-failures")?;
     for (name, flags) in [
@@ -76,16 +76,35 @@ pub fn cases_of_every_run() -> Result<Vec<Test>> {
         let command = audit(name, &format!("--shoal target/debug/shoal --short --seed 1 {flags}"))?;
         tests.push(Test { name: name.into(), command, proof: " held" });
     }
+    tests.push(harder_target()?);
     Ok(tests)
 }
 
-/// Its record, in `target`, replaces that of the last audit of this name.
+/// It judges no wait, since the machine is busy. Each fault must happen, no write may fail, and every record is checked.
+fn harder_target() -> Result<Test> {
+    let mut command = recording(
+        "harder-target",
+        "lab/target/target run target/debug/shoal --old target/last-release/shoal --fraction 1/20000 \
+         --machines 3 --share-cores --rows upgrade+replay+replace+zone \
+         --change row_s=6 --change warmup_s=3 --change pauseless_load=0",
+    )?;
+    // So short a run would spend most of its CPU in Java's optimising compiler.
+    command.env("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
+    command.env("YARDSTICK_CACHE", root().join("target/yardstick"));
+    Ok(Test { name: "harder-target".into(), command, proof: "No write failed, and the check found nothing." })
+}
+
 pub fn audit(name: &str, flags: &str) -> Result<Command> {
+    recording(name, &format!("lab/audit/local.py {flags}"))
+}
+
+/// The script's record, in `target`, replaces the last one of this name.
+fn recording(name: &str, line: &str) -> Result<Command> {
     let record = root().join("target").join(name);
     if record.exists() {
         fs::remove_dir_all(record)?;
     }
-    Ok(python(&format!("lab/audit/local.py --out target/{name} {flags}")))
+    Ok(python(&format!("{line} --out target/{name}")))
 }
 
 pub fn every_case() -> Result<Vec<Test>> {

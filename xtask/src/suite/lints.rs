@@ -12,7 +12,7 @@ use crate::{cargo, root, run, tools};
 
 /// Python in these folders is tests, which need no type annotations.
 const TESTS: [&str; 2] = ["lab/cases", "crates"];
-const NOT_SOURCE: [&str; 3] = [".git", "node_modules", "target"];
+const NOT_SOURCE: [&str; 2] = [".git", "node_modules"];
 
 /// Clippy gets a folder of its own, since it would otherwise wait for the build's lock.
 pub fn rust() -> Result<()> {
@@ -42,7 +42,7 @@ fn python_under(folder: &Path) -> Result<Vec<PathBuf>> {
     for entry in fs::read_dir(root().join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
-        if kind.is_dir() && !NOT_SOURCE.iter().any(|name| path.ends_with(name)) {
+        if kind.is_dir() && path != Path::new("target") && !NOT_SOURCE.iter().any(|name| path.ends_with(name)) {
             files.extend(python_under(&path)?);
         } else if kind.is_file() && is_python(&entry.path())? {
             files.push(path);

@@ -1,0 +1,89 @@
+"""The scenario at a fraction of its size, with some of its rows one after the other."""
+
+import threading
+import time
+import tomllib
+from argparse import Namespace
+from pathlib import Path
+from typing import Any
+
+from meeting import PATIENCE_S, Meetings
+from plan import RACKS, Place, Plan
+
+Table = dict[str, Any]
+# So that every machine has learnt the time before it comes.
+NOTICE_S = 2
+
+
+def whole_scenario() -> Table:
+    return tomllib.loads(Path(__file__).with_name("scenario.toml").read_text())
+
+
+def change(scenario: Table, text: str) -> None:
+    """Takes KEY=NUMBER for the scenario, STREAM.KEY=NUMBER for one stream, or streams.KEY=NUMBER for them all."""
+    name, _, number = text.partition("=")
+    owner, _, key = name.strip().rpartition(".")
+    streams = [stream for stream in scenario["streams"] if owner in (stream["name"], "streams")]
+    tables = [scenario] if not owner and isinstance(scenario.get(key), int) else streams
+    if not tables or not number.strip().isdigit():
+        raise SystemExit(f"--change {text}: give a key or a stream of scenario.toml, and a whole number")
+    for table in tables:
+        table[key] = int(number)
+
+
+def scenario_of(args: Namespace, rows: list[str]) -> Table:
+    scenario = whole_scenario()
+    for text in args.change:
+        change(scenario, text)
+    scenario["streams"] = [stream for stream in scenario["streams"] if stream["rate"]]
+    for key in "broker_cores", "connections":
+        scenario[key] = round(scenario[key] * args.fraction)
+    for stream in scenario["streams"]:
+        stream["rate"] = float(stream["rate"] * args.fraction)
+        for key in "topics", "producers":
+            stream[key] = max(round(stream[key] * args.fraction), 1)
+
+    length = scenario["row_s"]
+    scenario |= dict(fraction=str(args.fraction), changes=args.change, addresses=args.addresses, brokers_a_machine=1)
+    scenario |= dict(seconds=length * len(rows), periods={}, faults=[], replays=[])
+    for place, name in enumerate(rows):
+        row, begins = scenario["rows"][name], place * length
+        scenario["periods"][name] = [begins, begins + length]
+        if fault := row.get("fault"):
+            times = dict(at_s=begins + fault["at"] * length, for_s=fault.get("lasts", 0) * length)
+            scenario["faults"].append(times | fault | {"row": name})
+        if "replay_times" in row:
+            scenario["replays"].append(dict(at_s=begins, for_s=length, times=row["replay_times"]))
+        if name == "upgrade":
+            # The last release has no transactions, so they begin once the cluster takes them.
+            for stream in scenario["streams"]:
+                stream["from_s"] = begins
+    return scenario
+
+
+def pair(zone: int, other: int) -> str:
+    return f"{min(zone, other)}-{max(zone, other)}"
+
+
+class Timetable(Plan):
+    def __init__(self, args: Namespace, rows: list[str], meetings: Meetings) -> None:
+        self.scenario, self.meetings, self.is_fixed = scenario_of(args, rows), meetings, threading.Event()
+        self.lay_out(args, self.scenario)
+        self.begin_load_at(time.time() + PATIENCE_S - self.scenario["warmup_s"])
+        self.zones = {host: place % RACKS for hosts in (args.brokers, args.loads) for place, host in enumerate(hosts)}
+        self.certificate, self.key = args.keys / "certificate.pem", args.keys / "key.pem"
+
+    def fix(self, is_ready: bool = True) -> None:
+        """The load begins once all its shares are set up. If one cannot be, the whole run is put in the past."""
+        if not self.is_fixed.is_set():
+            if not (met := self.meetings.meet(is_ready)):
+                self.load_has_ended.set()
+            self.begin_load_at(round(met or 0) + NOTICE_S)
+            self.is_fixed.set()
+
+    def sleep_until(self, second: float) -> None:
+        self.is_fixed.wait()
+        super().sleep_until(second)
+
+    def victims(self, fault: Table) -> list[Place]:
+        return self.places if fault["target"] == "all" else super().victims(fault)
