@@ -121,14 +121,17 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
         return measure("lab/yardstick/capacity", arguments);
     }
-    let systems = [format!("{LAST_RELEASE}={}", optimised_last_release()?), "now=target/release/shoal".into()];
+    let systems =
+        [format!("{LAST_RELEASE}={}", optimised_last_release()?), "now=target/release/shoal".into()];
     measure("lab/yardstick/capacity", &[&systems, arguments].concat())
 }
 
 /// Unless a run names another binary, its upgrade is from the last release.
 fn target(arguments: &[String]) -> Result<ExitCode> {
     let mut arguments = arguments.to_vec();
-    if arguments.first().is_some_and(|verb| verb == "run") && !arguments.iter().any(|it| it.starts_with("--old")) {
+    if arguments.first().is_some_and(|verb| verb == "run")
+        && !arguments.iter().any(|it| it.starts_with("--old"))
+    {
         arguments.push(format!("--old={}", optimised_last_release()?));
     }
     measure("lab/target/target", &arguments)

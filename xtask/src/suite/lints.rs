@@ -42,7 +42,8 @@ fn python_under(folder: &Path) -> Result<Vec<PathBuf>> {
     for entry in fs::read_dir(root().join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
-        if kind.is_dir() && path != Path::new("target") && !NOT_SOURCE.iter().any(|name| path.ends_with(name)) {
+        if kind.is_dir() && path != Path::new("target") && !NOT_SOURCE.iter().any(|name| path.ends_with(name))
+        {
             files.extend(python_under(&path)?);
         } else if kind.is_file() && is_python(&entry.path())? {
             files.push(path);
