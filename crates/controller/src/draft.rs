@@ -5,8 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, Version, mark};
 use shoal_metadata::{
-    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition, PartitionEdit, Record,
-    Replica, ReplicaState, Task,
+    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition,
+    PartitionEdit, Record, Replica, ReplicaState, Task,
 };
 
 use crate::history::History;
@@ -163,7 +163,11 @@ impl<'a> Draft<'a> {
     pub fn change(&mut self, id: PartitionId, before: &Partition, mut after: Partition) -> Lead {
         let lead = self.complete_change(id, before, &mut after);
         let present = self.image.partition(id);
-        debug_assert_eq!(present.map(|it| it.version), Some(before.version), "a change begins from the present state");
+        debug_assert_eq!(
+            present.map(|it| it.version),
+            Some(before.version),
+            "a change begins from the present state"
+        );
         if let Some(edit) = present.and_then(|present| self.edit_for(present, &after)) {
             add_edit(&mut self.records, id, edit);
             self.len += 1;
@@ -274,7 +278,8 @@ impl<'a> Draft<'a> {
 fn add_edit(records: &mut Vec<Record>, id: PartitionId, edit: PartitionEdit) {
     if let Some(Record::PartitionsEdited(first, edits)) = records.last_mut()
         && first.topic == id.topic
-        && let Some(gap @ ..=LONGEST_GAP) = (id.index as usize).checked_sub(first.index as usize + edits.len())
+        && let Some(gap @ ..=LONGEST_GAP) =
+            (id.index as usize).checked_sub(first.index as usize + edits.len())
     {
         edits.resize(edits.len() + gap, PartitionEdit::NONE);
         edits.push(edit);

@@ -23,7 +23,9 @@ impl PartitionEdit {
     /// `None` if they differ in anything that an edit cannot say.
     pub fn between(before: &Partition, after: &Partition) -> Option<Self> {
         let mut bits = match after.leader {
-            Some(leader) => FIRST_REPLICA + after.brokers().take(MOST_REPLICAS).position(|it| it == leader)? as u16,
+            Some(leader) => {
+                FIRST_REPLICA + after.brokers().take(MOST_REPLICAS).position(|it| it == leader)? as u16
+            }
             None => NOBODY,
         };
         if after.epoch != before.epoch {

@@ -145,7 +145,10 @@ impl Page {
                 *partition = changed;
             }
         }
-        Self::new(slots.map(|slot| slot.unwrap_or_default().bytes).concat().into(), slots.iter().flatten().count())
+        Self::new(
+            slots.map(|slot| slot.unwrap_or_default().bytes).concat().into(),
+            slots.iter().flatten().count(),
+        )
     }
 }
 

@@ -5,7 +5,9 @@ use std::num::NonZero;
 use proptest::prelude::*;
 use proptest::{collection, option, sample};
 use shoal_base::{BrokerId, DiskId, LeaderEpoch, PartitionId, TopicId, decode, encode};
-use shoal_metadata::{Delta, Image, Partition, PartitionEdit, ReassignmentRole, Record, Replica, ReplicaState};
+use shoal_metadata::{
+    Delta, Image, Partition, PartitionEdit, ReassignmentRole, Record, Replica, ReplicaState,
+};
 use uuid::Uuid;
 
 const HOLDER: BrokerId = BrokerId(1);

@@ -158,7 +158,8 @@ impl DataLoop {
     }
 
     fn handle(&mut self, now: Now, input: DataInput) {
-        let change = if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
+        let change =
+            if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
         self.plane.handle(now, input);
         if let Some(index) = change {
             tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
