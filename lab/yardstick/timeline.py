@@ -54,7 +54,8 @@ def failover(lines: list[Line], began: float, ended: float) -> str | None:
     own = (line for line in later if line.broker == fence.broker and line.at >= fence.at)
     index = next((index_in(line) for line in own if STEPS["applied"] in line.text), 0)
     for step, words in STEPS.items():
-        firsts = {line.broker: line for line in reversed(later) if words in line.text and index_in(line) >= index}.values()
+        steps = (line for line in reversed(later) if words in line.text and index_in(line) >= index)
+        firsts = {line.broker: line for line in steps}.values()
         if firsts:
             turns = [duration_ms(line, "turn") for line in firsts]
             parts.append(f"{step} {spread([line.at for line in firsts])} in turns of {spread(turns)}")
