@@ -28,20 +28,11 @@ class Plain(Cluster):
     def __init__(self, system, folder, logs, tls):
         super().__init__(system, {"brokers": 9, "racks": 3, "floating_ips": self.floats}, folder, logs)
         self.load_cores = self.broker_cores = sorted(os.sched_getaffinity(0))
-        self.certificate = folder / "certificate.pem" if tls else None
         if tls:
-            hosts = [PROXY, *(host for broker in self.brokers for host in (broker.host, broker.floating_ip) if host)]
-            key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {folder}/key.pem"
-            names = "subjectAltName=" + ",".join(f"IP:{host}" for host in hosts)
-            request = f"openssl req -x509 {key} -subj /CN=shoal -addext {names} -addext basicConstraints=CA:FALSE -out {self.certificate}"
-            subprocess.run(request.split(), check=True, capture_output=True)
+            self.certify(PROXY)
 
     def bootstrap_servers(self):
         return ",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.bootstrap)
-
-    def flags(self, broker):
-        tls = ["--tls-cert", str(self.certificate), "--tls-key", str(self.folder / "key.pem")] if self.certificate else []
-        return super().flags(broker) + tls
 
     def tempt(self):
         """Does what might make this network give up on a healthy broker."""

@@ -18,7 +18,8 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renamea
 
 use crate::closings::Closings;
 use crate::memo::Memo;
-use crate::{Blocks, Disk, File};
+use crate::turns::Turns;
+use crate::{Blocks, Disk, File, Turn};
 
 /// A broker may hold far more segments than it may have descriptors.
 const MOST_OPEN: usize = 256;
@@ -28,6 +29,7 @@ pub struct FolderDisk {
     most_open: usize,
     open: Mutex<OpenFiles>,
     closings: Arc<Closings>,
+    turns: Arc<Turns>,
     path: PathBuf,
     memo: Option<Memo>,
 }
@@ -52,6 +54,7 @@ impl FolderDisk {
             most_open: MOST_OPEN,
             open: Mutex::default(),
             closings: Arc::default(),
+            turns: Arc::default(),
             path,
             memo: None,
         })
@@ -104,6 +107,7 @@ impl FolderDisk {
             is_unsynced,
             reads_only_what_is_asked,
             closings: self.closings.clone(),
+            turns: self.turns.clone(),
         });
         let _evicted = self.open_files().keep(name, file.clone(), name_changes, self.most_open);
         Ok(file)
@@ -195,6 +199,10 @@ impl Disk for FolderDisk {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    fn note_writers(&self) {
+        self.turns.note_writers();
+    }
+
     fn memo(&self) -> Vec<u8> {
         self.memo.as_ref().map(Memo::read).unwrap_or_default()
     }
@@ -215,6 +223,7 @@ struct FolderFile {
     is_unsynced: AtomicBool,
     reads_only_what_is_asked: AtomicBool,
     closings: Arc<Closings>,
+    turns: Arc<Turns>,
 }
 
 impl Drop for FolderFile {
@@ -350,6 +359,10 @@ impl File for FolderFile {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             outcome => outcome,
         }
+    }
+
+    fn take_turn(&self, wanted: usize) -> Turn<'_> {
+        self.turns.take(wanted)
     }
 
     #[cfg(target_os = "linux")]

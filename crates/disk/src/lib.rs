@@ -10,6 +10,7 @@ mod format;
 mod memo;
 mod memory;
 mod reserve;
+mod turns;
 
 use std::io;
 use std::ops::Range;
@@ -21,6 +22,7 @@ pub use format::{format_among, raise_format};
 pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
+pub use turns::Turn;
 
 /// One flat folder of files.
 pub trait Disk: Send + Sync {
@@ -36,6 +38,9 @@ pub trait Disk: Send + Sync {
     /// Until this returns, a power cut may undo any creation, renaming or removal.
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Writers wait for this disk's syncs, so for a while old data must [take turns](File::take_turn).
+    fn note_writers(&self) {}
 
     /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
     fn memo(&self) -> Vec<u8>;
@@ -71,6 +76,22 @@ pub trait File: Send + Sync {
     /// Sends what was written to the device and waits for it, so that writes never pile up there. It
     /// makes nothing durable, but its failure is that of a sync.
     fn write_back(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Waits for leave to give the device old data, of which so many bytes are wanted. A thread holds one turn at a time.
+    fn take_turn(&self, wanted: usize) -> Turn<'_> {
+        Turn::free(wanted)
+    }
+
+    /// As [`File::read_at`], for old data.
+    fn read_in_turns(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
+        let mut done = 0;
+        while done < into.len() {
+            let turn = self.take_turn(into.len() - done);
+            self.read_at(position + done as u64, &mut into[done..][..turn.bytes()])?;
+            done += turn.bytes();
+        }
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use shoal_disk::{Disk, Reserve, is_full};
 use crate::bookmark::Bookmark;
 use crate::checkpoint::{self, Checkpoint};
 use crate::memo::Memo;
-use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
+use crate::segment::{FileId, Piece, Segment, WriteBack, blames_the_file, make_holes};
 use crate::trouble::Trouble;
 use crate::wal::Wipe;
 
@@ -271,7 +271,9 @@ impl Step {
             unless_gone(error)
         };
         match self {
-            Self::Write(piece) => piece.write(disk, buffer, writes_back),
+            Self::Write(piece) => {
+                piece.write(disk, buffer, if writes_back { WriteBack::AtOnce } else { WriteBack::Later })
+            }
             Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_corrupt),
             Self::Remove(Garbage::End(file, size)) => disk
                 .open_existing(&file.log_name())

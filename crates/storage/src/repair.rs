@@ -13,7 +13,7 @@ use shoal_disk::Disk;
 use crate::change::Stored;
 use crate::limits::Limits;
 use crate::log::{Compacted, Provenance};
-use crate::segment::{Flaw, Scan, ScanError, Segment, keep_bytes};
+use crate::segment::{Flaw, Scan, ScanError, Segment, WriteBack, keep_bytes};
 use crate::trouble::Trouble;
 
 /// All that one replica holds of some offsets, for another that has the same history but cannot read them.
@@ -125,7 +125,7 @@ impl Slice {
             let mut piece = self.output.begin_piece();
             batches.iter().for_each(|it| self.output.push(it, &mut piece, self.limits.index_interval));
             self.output.arrived = self.input.arrived;
-            piece.write(disk, &mut Vec::new(), true)?;
+            piece.write(disk, &mut Vec::new(), WriteBack::InTurns)?;
         }
         self.cursor = reached;
         Ok(())

@@ -10,7 +10,7 @@ use shoal_records::Records;
 
 use crate::log::{Compacted, Provenance};
 use crate::repair::Patch;
-use crate::segment::{FileId, Flaw, Scan, ScanError, Segment, keep_bytes};
+use crate::segment::{FileId, Flaw, Scan, ScanError, Segment, WriteBack, keep_bytes};
 use crate::set_aside::SetAsideFile;
 use crate::trouble::Trouble;
 
@@ -80,7 +80,7 @@ impl Step {
         let mut piece = output.begin_piece();
         self.patch.batches.iter().for_each(|it| output.push(&it.0, &mut piece, self.index_interval));
         output.arrived = self.arrived;
-        piece.write(disk, &mut Vec::new(), true)
+        piece.write(disk, &mut Vec::new(), WriteBack::InTurns)
     }
 
     fn keep_surplus(&mut self, disk: &dyn Disk) -> Result<(), Stop> {

@@ -25,7 +25,7 @@ import org.apache.kafka.common.serialization.*;
 public final class Client {
     static final byte[] TEXT = new byte[8 << 20];
     static final Recorder waits = new Recorder(3);
-    static String bootstrap;
+    static final Map<String, Object> cluster = new HashMap<>();
     static Path ledgers;
     static Admin admin;
     static Thread writing;
@@ -35,7 +35,8 @@ public final class Client {
 
     public static void main(String[] args) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> fail(e));
-        bootstrap = args[0];
+        cluster.put("bootstrap.servers", args[0]);
+        if (args.length > 2) cluster.putAll(Map.of("security.protocol", "SSL", "ssl.truststore.type", "PEM", "ssl.truststore.location", args[2]));
         ledgers = Path.of(args[1]);
         new SplittableRandom().nextBytes(TEXT);
         var json = new ObjectMapper();
@@ -50,7 +51,7 @@ public final class Client {
     }
 
     static Admin admin() {
-        return admin == null ? admin = Admin.create(Map.of("bootstrap.servers", bootstrap)) : admin;
+        return admin == null ? admin = Admin.create(cluster) : admin;
     }
 
     static Map<String, ?> perform(JsonNode call) throws Exception {
@@ -286,7 +287,7 @@ public final class Client {
 
     static Map<String, Object> settings(JsonNode call) {
         var settings = new HashMap<String, Object>(strings(call.path("settings")));
-        settings.put("bootstrap.servers", bootstrap);
+        settings.putAll(cluster);
         return settings;
     }
 

@@ -14,6 +14,7 @@ from confluent_kafka import OFFSET_END, Consumer, Producer, TopicPartition
 
 Json = dict[str, Any]
 BOOTSTRAP, LEDGERS = {"bootstrap.servers": sys.argv[1], "log_level": 0}, Path(sys.argv[2])
+BOOTSTRAP |= {"security.protocol": "ssl", "ssl.ca.location": sys.argv[3]} if sys.argv[3:] else {}
 waits_ms: list[float] = []
 
 

@@ -3,10 +3,10 @@
 import os
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import nullcontext
 
-from backlogs.session import Json, Session, spread
+from backlogs.session import Json, Session, listed, spread
 
 TOPIC_PARTITIONS = 100
 
@@ -56,7 +56,8 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
     session.part_zones()
     if has_writers and session.row.ms:
         time.sleep(7)  # BBR believes in a connection's old round trip for 10 s.
-    with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
+
+    def timed(live: Callable[[], Json]) -> Json:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
             subprocess.run(["sync", session.cluster.folder], check=True)  # Discarding its blocks stalls the others.
@@ -64,9 +65,14 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
         await_return(session)
         live()
         used, seconds = session.usage(), session.seconds_until(session.in_sync)
-        rates = {"mb_s": session.row.size / seconds, "disk_mb_s": disk_mb_s}
-        yield {"s": seconds} | rates | {"cpu_s": used()["cpu_s"]} | live()
-    if seconds < float("inf"):
+        return {"s": seconds, "mb_s": session.row.size / seconds, "cpu_s": used()["cpu_s"]} | live()
+
+    with session.live_writers() if has_writers else nullcontext(dict[str, float]) as live:
+        runs = [timed(live)]
+        while len(runs) < session.row.runs and runs[-1]["s"] < float("inf"):
+            runs.append(timed(live))
+        yield listed(runs) | {"disk_mb_s": disk_mb_s}
+    if runs[-1]["s"] < float("inf"):
         check_copy(session)
 
 

@@ -6,9 +6,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from statistics import median
 
-from backlogs.session import Client, Json, Session, spread
+from backlogs.session import Client, Json, Session, listed, spread
 
-CONSUMERS, READS, LONGEST_READ_S = 16, 3, 20
+CONSUMERS, LONGEST_READ_S = 16, 20
+# A consumer that fetches ahead to the end of the log then waits out its own long poll. librdkafka goes 64 MB ahead.
+UNREAD_MB = 80
 
 
 def warm_clients(session: Session) -> dict[str, Client]:
@@ -24,14 +26,19 @@ def warm_clients(session: Session) -> dict[str, Client]:
 def crowd(session: Session) -> Iterator[Json]:
     """Each consumer reads its own part again and again, which stands for a backlog without end."""
     session.create({"old": [[0]]})
-    session.fill("old", session.row.size)
-    clients, parts = warm_clients(session), [(n / CONSUMERS, (n + 1) / CONSUMERS) for n in range(CONSUMERS)]
+    session.fill("old", session.row.size + UNREAD_MB)
+    share = session.row.size / (session.row.size + UNREAD_MB) / CONSUMERS
+    clients, parts = warm_clients(session), [(n * share, (n + 1) * share) for n in range(CONSUMERS)]
+
+    def timed(client: Client) -> Json:
+        readers = session.read("old", client, ranges=parts, again=True, seconds=4)
+        rates = [it["bytes"] / 1e6 / it["s"] for it in readers]
+        shares = {"mb_s": sum(rates), "least_mb_s": min(rates), "most_mb_s": max(rates)}
+        return {"longest_wait_s": max(it["longest_s"] for it in readers)} | shares
+
     with session.live_writers() as live:
         for kind, client in clients.items():
-            readers = session.read("old", client, ranges=parts, again=True, seconds=10)
-            rates = [it["bytes"] / 1e6 / it["s"] for it in readers]
-            shares = {"mb_s": sum(rates), "least_mb_s": min(rates), "most_mb_s": max(rates)}
-            yield {"client": kind, "longest_wait_s": max(it["longest_s"] for it in readers)} | shares | live()
+            yield {"client": kind} | listed([timed(client) | live() for _ in range(session.row.runs)])
 
 
 def replay(session: Session) -> Iterator[Json]:
@@ -64,18 +71,15 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
         }
 
     # The brokers' costs are those of a read with nothing beside it.
-    runs = {kind: [timed(client) for _ in range(READS)] for kind, client in clients.items()}
-    alone = {kind: {key: listed(run[key] for run in it) for key in it[0]} for kind, it in runs.items()}
+    runs = range(session.row.runs)
+    alone = {kind: listed([timed(client) for _ in runs]) for kind, client in clients.items()}
     if not session.row.beside_writers:
         yield from ({"client": kind} | figures for kind, figures in alone.items())
         return
     with session.live_writers() as live:
         for kind, client in clients.items():
-            yield {"client": kind} | alone[kind] | {"beside_writers_mb_s": timed(client, live)["mb_s"]} | live()
-
-
-def listed(figures: Iterator[float]) -> str:
-    return ",".join(f"{it:.0f}" if it >= 100 else f"{it:.2f}" for it in figures)
+            beside = [{"beside_writers_mb_s": timed(client, live)["mb_s"]} | live() for _ in runs]
+            yield {"client": kind} | alone[kind] | listed(beside)
 
 
 class Tailing:

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import ssl
 import struct
 import subprocess
 import sys
@@ -38,6 +39,12 @@ FAR_KAFKA = {
     "replica.fetch.max.bytes": 10 << 20,
 }
 RACK_AWARE_KAFKA = {"replica.selector.class": "org.apache.kafka.common.replica.RackAwareReplicaSelector"}
+TLS_KAFKA = {
+    "listener.security.protocol.map": "PLAINTEXT:SSL,CONTROLLER:PLAINTEXT",
+    "inter.broker.listener.name": "PLAINTEXT",
+    "ssl.keystore.type": "PEM",
+    "ssl.truststore.type": "PEM",
+}
 LIVE_RATE, USUAL_S = 2000, 3
 
 
@@ -56,6 +63,8 @@ class Row(NamedTuple):
     mixed: bool = False  # keys are uneven, and every segment has old values
     backoff_ms: int | None = None  # of the retries of clients, and of Kafka's within a transaction
     floating_ips: bool = False
+    tls: bool = False  # for clients, and between brokers
+    runs: int = 3  # of a read or a rebuild, in one cluster
     patience_s: float = 200
     clients: Sequence[str] = CLIENTS
 
@@ -74,6 +83,7 @@ class Client:
             command = ["env", f"PYTHONPATH={BUILT.parent}/python-client", sys.executable, HERE / "librdkafka.py"]
         servers = ",".join(f"{host}:{systems.CLIENT_PORT}" for host in cluster.bootstrap)
         command = on_host("clients", cluster.load_cores, [*command, servers, cluster.folder / "ledgers"])
+        command += [str(cluster.certificate)] if cluster.certificate else []
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def __call__(self, verb: str, **call: Any) -> Json:
@@ -102,9 +112,11 @@ class Session:
         self.cluster.build()
         if self.row.slow_reads:
             compile_library(self.cluster.folder / "slow.so", HERE / "slow_reads.c")
-            os.environ["LD_PRELOAD"] = str(self.cluster.folder / "slow.so")
+            for broker in self.brokers:
+                broker.environment["LD_PRELOAD"] = str(self.cluster.folder / "slow.so")
+        if self.row.tls:
+            self.encrypt()
         self.cluster.found(self.brokers[:3])
-        os.environ.pop("LD_PRELOAD", None)
         self.java = self.client("java")
         self.expect("three brokers", lambda: all(self.live_brokers(node) == 3 for node in range(3)))
         return self
@@ -112,6 +124,15 @@ class Session:
     def __exit__(self, *_: object) -> None:
         ended = [it.name for it in self.brokers if it.process and it.process.poll() is not None]
         assert not ended, f"{ended} ended by themselves"
+
+    def encrypt(self) -> None:
+        self.cluster.certify()
+        certificate, both = Path(str(self.cluster.certificate)), self.cluster.folder / "both.pem"
+        probe.tls = ssl.create_default_context(cafile=certificate)
+        if self.is_kafka:
+            both.write_text((self.cluster.folder / "key.pem").read_text() + certificate.read_text())
+            files = {"ssl.keystore.location": both, "ssl.truststore.location": certificate}
+            systems.KAFKAS[self.system] |= TLS_KAFKA | files
 
     def client(self, kind: str) -> Client:
         return Client(kind, self.cluster)
@@ -218,6 +239,11 @@ class Session:
                     if os.fstat(file.fileno()).st_blocks > 64:
                         os.fdatasync(file)
                         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def listed(runs: list[Json]) -> Json:
+    """Each figure of all the runs, in their order."""
+    return {key: ",".join(f"{run[key]:.{0 if run[key] >= 100 else 2}f}" for run in runs) for key in runs[0]}
 
 
 def spread(partitions: int) -> list[list[int]]:

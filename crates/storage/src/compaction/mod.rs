@@ -17,7 +17,7 @@ use shoal_records::{Records, retain};
 use self::keys::{KEY_BYTES, Keys, Place};
 pub(crate) use self::plan::Plan;
 use crate::limits::Limits;
-use crate::segment::{FileId, Flaw, Scan, ScanError, Segment};
+use crate::segment::{FileId, Flaw, Scan, ScanError, Segment, WriteBack};
 use crate::trouble::Trouble;
 
 /// A slice also ends once its records, decompressed, and their keys come to this many times the bytes that it may read.
@@ -364,7 +364,7 @@ impl Pass {
         let mut piece = output.begin_piece();
         batches.iter().for_each(|batch| output.push(batch, &mut piece, self.limits.index_interval));
         output.arrived = input.arrived;
-        piece.write(disk, &mut Vec::new(), true)
+        piece.write(disk, &mut Vec::new(), WriteBack::InTurns)
     }
 }
 

@@ -208,6 +208,17 @@ pub(crate) fn is_undated(header: BatchHeader<'_>) -> bool {
     header.record_count() > 0 && header.base_timestamp().min(header.max_timestamp()) < 0
 }
 
+/// When a piece goes to the device. Whatever waits there, the WAL waits behind.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum WriteBack {
+    /// By the next sync of its file.
+    Later,
+    /// For new records, whose writers are held back if they pile up in memory.
+    AtOnce,
+    /// For old records.
+    InTurns,
+}
+
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
@@ -242,7 +253,7 @@ impl Piece {
         })
     }
 
-    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
+    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, when: WriteBack) -> Result<(), Trouble> {
         bytes.clear();
         bytes.reserve(self.len);
         for (batch, spot) in self.batches() {
@@ -259,10 +270,15 @@ impl Piece {
             }
         }
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
-        file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
-        // One piece at a time: whatever waits at the device, the WAL waits behind.
-        if writes_back && bytes.len() >= WORTH_WRITING_BACK.get() {
-            file.write_back().map_err(Trouble::Fatal)?;
+        let mut done = 0;
+        while done < bytes.len() {
+            let turn = (when == WriteBack::InTurns).then(|| file.take_turn(bytes.len() - done));
+            let part = &bytes[done..turn.as_ref().map_or(bytes.len(), |turn| done + turn.bytes())];
+            file.write_at(self.position + done as u64, part).map_err(Trouble::of_write)?;
+            if when != WriteBack::Later && bytes.len() >= WORTH_WRITING_BACK.get() {
+                file.write_back().map_err(Trouble::Fatal)?;
+            }
+            done += part.len();
         }
         index::write(disk, self.file, self.first_point, &self.points)
     }

@@ -39,24 +39,34 @@ impl Pointed {
             mark!("storage: neighbours in a shared file are read together");
             return Ok(held.slice(at..at + size));
         }
-        let mut reads = merged([(spot, size)].into_iter().chain(later.clone())).peekable();
+        let (file, batches) = (self.file(disk, spot)?, [(spot, size)].into_iter().chain(later));
+        let mut reads = merged(batches.clone());
         let (_, len) = reads.next().expect("there is the one that is asked for");
-        if !was_announced && reads.peek().is_some() {
-            self.announced = later.count();
-            for (spot, len) in [(spot, len)].into_iter().chain(reads) {
-                self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
+        if !was_announced && reads.next().is_some() {
+            let turn = file.take_turn(batches.clone().map(|(_, size)| size).sum());
+            let fitting = batches.scan(turn.bytes(), |room, (spot, size)| {
+                *room = room.checked_sub(size)?;
+                Some((spot, size))
+            });
+            self.announced = fitting.clone().count().saturating_sub(1);
+            if self.announced > 0 {
+                for (spot, len) in merged(fitting) {
+                    self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
+                }
+                // The turn lasts until the device has come to them.
+                file.read_at(spot.extent(size).start, &mut [0])?;
             }
         }
-        let bytes = Bytes::from(spot.read(self.file(disk, spot)?, len)?);
+        let bytes = Bytes::from(spot.read(&*file, len)?);
         Ok(self.held.insert((spot, bytes)).1.slice(..size))
     }
 
-    fn file(&mut self, disk: &dyn Disk, spot: Spot) -> io::Result<&dyn File> {
+    fn file(&mut self, disk: &dyn Disk, spot: Spot) -> io::Result<Arc<dyn File>> {
         let file = match self.open.take() {
             Some((open, file)) if open == spot.file => file,
             _ => disk.open_existing(&spot.file.name()).inspect(|file| file.stop_reading_ahead())?,
         };
-        Ok(&*self.open.insert((spot.file, file)).1)
+        Ok(self.open.insert((spot.file, file)).1.clone())
     }
 }
 

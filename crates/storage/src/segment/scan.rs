@@ -421,7 +421,7 @@ impl<'a> Scan<'a> {
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
         let (held, mut bytes) = (self.ahead.len(), BytesMut::zeroed(len));
         bytes[..held].copy_from_slice(&self.ahead);
-        self.file.read_at(self.position + held as u64, &mut bytes[held..])?;
+        self.file.read_in_turns(self.position + held as u64, &mut bytes[held..])?;
         self.ahead = bytes.freeze();
         Ok(())
     }

@@ -6,7 +6,7 @@ use shoal_disk::Disk;
 
 use crate::limits::Limits;
 use crate::log::{Learnt, Log};
-use crate::segment::{FileId, Piece, Segment};
+use crate::segment::{FileId, Piece, Segment, WriteBack};
 use crate::trouble::Trouble;
 
 pub struct ReceivedRange {
@@ -96,7 +96,7 @@ impl Step {
                 Ok(())
             }
             Task::Write(_, piece) => {
-                let outcome = piece.write(disk, &mut Vec::new(), true);
+                let outcome = piece.write(disk, &mut Vec::new(), WriteBack::InTurns);
                 piece.clear();
                 self.free_bytes = disk.free_bytes().ok();
                 outcome

@@ -58,7 +58,7 @@ pub(super) fn span(position: u64, len: usize) -> usize {
 pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
     let first = len.min(BLOCK - position as usize % BLOCK);
     let mut bytes = vec![0; span(position, len)];
-    file.read_at(position, &mut bytes)?;
+    file.read_in_turns(position, &mut bytes)?;
     for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
         bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
     }

@@ -53,6 +53,9 @@ impl Write {
                 return;
             }
         }
+        if self.frame.payload.has_records {
+            disk.note_writers();
+        }
         frame::encode(self.frame.mark.number, &self.frame.payload.pieces(), &mut self.blocks);
         let (reserve, is_shared) = (self.reserve.clone(), self.frame.is_shared);
         let keep = if is_shared { self.last_resort } else { 0 };
