@@ -62,7 +62,8 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
             session.empty_page_cache()
         before()
         used = session.usage()
-        [reader] = session.read("old", client, seconds=LONGEST_READ_S)
+        settings = {"max.partition.fetch.bytes": session.row.fetch_mb << 20}
+        [reader] = session.read("old", client, seconds=LONGEST_READ_S, settings=settings)
         spent, mb = used(), reader["bytes"] / 1e6
         return {
             "mb_s": mb / reader["s"],

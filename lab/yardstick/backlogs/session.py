@@ -58,6 +58,7 @@ class Row(NamedTuple):
     far_ms: float = 0  # and to the last of them
     brokers: int = 3
     leader: int = 0  # of a consumer that is behind; the first broker is usually the controller
+    fetch_mb: int = 1  # of one partition, for a replay
     beside_writers: bool = True
     slow_reads: bool = False
     mixed: bool = False  # keys are uneven, and every segment has old values
