@@ -244,7 +244,7 @@ impl Drop for FolderFile {
 fn reopen_direct(file: &fs::File) -> Option<fs::File> {
     use std::os::unix::fs::OpenOptionsExt;
     let same_file = format!("/proc/self/fd/{}", file.as_raw_fd());
-    fs::File::options().read(true).write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(same_file).ok()
+    fs::File::options().write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(same_file).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -361,16 +361,6 @@ impl File for FolderFile {
         }
     }
 
-    fn read_through(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
-        let (direct, mut done) = (self.direct.get_or_init(|| reopen_direct(&self.file)), 0);
-        while done < into.len() {
-            let turn = self.take_turn(into.len() - done);
-            direct.as_ref().unwrap_or(&self.file).read_exact_at(&mut into[done..][..turn.bytes()], position + done as u64)?;
-            done += turn.bytes();
-        }
-        Ok(())
-    }
-
     fn take_turn(&self, wanted: usize) -> Turn<'_> {
         self.turns.take(wanted)
     }
@@ -384,7 +374,7 @@ impl File for FolderFile {
 
     #[cfg(target_os = "linux")]
     fn expect_read(&self, bytes: Range<u64>) {
-        if let Ok(len) = (bytes.end - bytes.start).try_into() && crate::knob(1) == 0 {
+        if let Ok(len) = (bytes.end - bytes.start).try_into() {
             _ = rustix::fs::fadvise(&self.file, bytes.start, Some(len), rustix::fs::Advice::WillNeed);
         }
     }

@@ -95,11 +95,6 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
-    /// Whole blocks, past the page cache.
-    fn read_through(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
-        self.read_at(position, into)
-    }
-
     /// From now on, read only what is asked for. A kernel may read megabytes ahead, and syncs wait behind them.
     fn stop_reading_ahead(&self) {}
 
@@ -115,25 +110,4 @@ pub fn is_full(error: &io::Error) -> bool {
 /// Whether the error only says that the process, or the machine, may open no more files just now.
 pub fn is_out_of_files(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
-}
-
-/// For an experiment: the numbers in the file that SHOAL_KNOBS names, which may change while the broker runs.
-pub fn knob(at: usize) -> usize {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    static KNOBS: [AtomicUsize; 8] = [const { AtomicUsize::new(0) }; 8];
-    static BEGUN: std::sync::Once = std::sync::Once::new();
-    BEGUN.call_once(|| {
-        std::thread::spawn(|| {
-            while let Ok(text) = std::fs::read_to_string(std::env::var("SHOAL_KNOBS").unwrap_or_default()) {
-                KNOBS.iter().zip(text.split_whitespace()).for_each(|(it, word)| it.store(word.parse().unwrap_or(0), Relaxed));
-                std::thread::sleep(std::time::Duration::from_millis(100));
-            }
-        });
-    });
-    KNOBS[at].load(Relaxed)
-}
-
-pub fn trace(what: &str, value: f64) {
-    let line = format!("X {what} {:.3} {value:.1}\n", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
-    eprint!("{line}");
 }

@@ -41,12 +41,12 @@ impl Turns {
 
     pub fn take(&self, wanted: usize) -> Turn<'_> {
         let mut state = self.state();
-        if crate::knob(0) == 0 || state.last_write.is_none_or(|at| at.elapsed() >= IDLE) {
+        if state.last_write.is_none_or(|at| at.elapsed() >= IDLE) {
             return Turn::free(wanted);
         }
         let mut ended_before = None;
-        while state.bytes >= AT_THE_DEVICE / 2 * crate::knob(0) && ended_before.replace(state.ended) != Some(state.ended) {
-            let is_full = |state: &mut State| state.bytes >= AT_THE_DEVICE / 2 * crate::knob(0);
+        while state.bytes >= AT_THE_DEVICE && ended_before.replace(state.ended) != Some(state.ended) {
+            let is_full = |state: &mut State| state.bytes >= AT_THE_DEVICE;
             state = self
                 .has_room
                 .wait_timeout_while(state, STUCK, is_full)

@@ -55,4 +55,3 @@ pub use store::{Health, Lookup, Notice, Pick, PlannedRange, ProducerUsage, Query
 pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;
 pub use wal::Lsn;
-pub use shoal_disk::{knob, trace};

@@ -27,7 +27,6 @@ public final class Client {
     static final Recorder waits = new Recorder(3);
     static final Map<String, Object> cluster = new HashMap<>();
     static Path ledgers;
-    static final java.util.concurrent.atomic.AtomicLong worst = new java.util.concurrent.atomic.AtomicLong();
     static Admin admin;
     static Thread writing;
     static volatile boolean stopping;
@@ -40,10 +39,6 @@ public final class Client {
         if (args.length > 2) cluster.putAll(Map.of("security.protocol", "SSL", "ssl.truststore.type", "PEM", "ssl.truststore.location", args[2]));
         ledgers = Path.of(args[1]);
         new SplittableRandom().nextBytes(TEXT);
-        start(index -> {
-            for (;; Thread.sleep(50))
-                if (worst.get() > 0) Files.writeString(ledgers.resolve("series"), "X c " + (System.currentTimeMillis() - 25) / 1e3 + " " + worst.getAndSet(0) / 1e6 + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        }, 0);
         var json = new ObjectMapper();
         for (var lines = new Scanner(System.in); lines.hasNextLine(); )
             System.out.println(json.writeValueAsString(perform(json.readTree(lines.nextLine()))));
@@ -134,7 +129,6 @@ public final class Client {
                     var sent = producer.send(new ProducerRecord<>(topic, partition, key, value), (where, e) -> {
                         if (e != null) fail(e);
                         waits.recordValue((System.nanoTime() - due) / 1000);
-                        if (topic.equals("live")) worst.accumulateAndGet(System.nanoTime() - due, Math::max);
                         ledger[partition].note((int) where.offset(), sum);
                         if (keys == 0) return;
                         if (ends[keyNumber] > 0) ledger[partition].superseded.set(ends[keyNumber] - 1);

@@ -130,12 +130,6 @@ impl Pace {
             self.usual.clear();
         }
         self.paced.per_second = has_writers.then_some(rate.max(least));
-        if has_writers && shoal_storage::knob(2) > 0 {
-            self.paced.per_second = Some(shoal_storage::knob(2) as f64 * 1e6);
-        }
-        if sent > 0 {
-            shoal_storage::trace("rate", used / 1e6);
-        }
     }
 
     fn usual(&self) -> Option<Duration> {

@@ -19,15 +19,11 @@ use crate::role::{Role, Roles};
 const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", 1 << 20, 2 << 10);
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
-fn round_bytes() -> usize {
-    ROUND_BYTES .get() >> (2 * shoal_storage::knob(3))
-}
-
 impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
         let is_ready = |cx: &mut Context| {
             let least_hurry = cx.pace.least_hurry();
-            cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes()))
+            cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
         };
         if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
             mark!("replication: rounds of catching up overlap");
@@ -48,7 +44,7 @@ impl CatchUp {
     ) -> bool {
         let Some(peer) = cx.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
-        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), round_bytes());
+        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
         while left > 0
             && let Some(id) = next(cx, roles, to, &mut backlog)
         {
@@ -73,8 +69,8 @@ impl CatchUp {
         }
         if let Some(link) = cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
-            if left < round_bytes() {
-                backlog.note_round(cx.now.at, link.sent, round_bytes() - left);
+            if left < ROUND_BYTES.get() {
+                backlog.note_round(cx.now.at, link.sent, ROUND_BYTES.get() - left);
                 link.answer_times.excuse_a_round(cx.now.at);
             }
             link.backlog = backlog;

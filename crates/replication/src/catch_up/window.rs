@@ -27,7 +27,7 @@ impl Window {
     /// So much has been confirmed, so long after it was sent.
     pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize) {
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
-        if took > quickest + if shoal_storage::knob(3) > 0 { quickest / 2 } else { LONGEST_QUEUE } {
+        if took > quickest + LONGEST_QUEUE {
             mark!("replication: a window of catching up shrinks", if self.growth > 0);
             self.growth = self.growth.saturating_sub(size.div_ceil(2));
         } else if self.growth < 4 * self.in_flight {

@@ -50,12 +50,6 @@ impl DiskLanes {
             Lane::Transfer => &self.transfer,
         };
         let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
-        workers.run(move || {
-            let (began, lane) = (std::time::Instant::now(), job.lane());
-            done.send(DataMail::Input(DataInput::Disk(job.run(&*disk))));
-            if lane == Lane::Wal && began.elapsed().as_micros() > 1500 {
-                shoal_disk::trace("w", began.elapsed().as_secs_f64() * 1e3);
-            }
-        });
+        workers.run(move || done.send(DataMail::Input(DataInput::Disk(job.run(&*disk)))));
     }
 }

@@ -125,7 +125,6 @@ impl DataLoop {
         let mut deadline = Some(Moment::START);
         loop {
             self.reactor.wait(deadline, &mut mail);
-            let cpu = clock::thread_cpu();
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
@@ -141,9 +140,6 @@ impl DataLoop {
 
             outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
             self.flush(now.at);
-            if (clock::thread_cpu() - cpu).as_micros() > 1500 {
-                shoal_disk::trace("t", (clock::thread_cpu() - cpu).as_secs_f64() * 1e3);
-            }
             if let Some(until) = self.stop_by {
                 self.wind_down(until);
                 return Ok(());

@@ -57,22 +57,6 @@ pub(super) fn span(position: u64, len: usize) -> usize {
 /// Part of a payload, unverified, from a position in the file.
 pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
     let first = len.min(BLOCK - position as usize % BLOCK);
-    if shoal_disk::knob(1) > 0 {
-        let skipped = position as usize % BLOCK;
-        let whole = (skipped + span(position, len)).next_multiple_of(BLOCK);
-        let mut bytes = Vec::<u8>::with_capacity(whole + BLOCK);
-        let start = bytes.as_ptr().addr().wrapping_neg() % BLOCK;
-        // SAFETY: only an experiment may take memory that it is about to read into for initialised.
-        unsafe { bytes.set_len(whole + BLOCK) };
-        file.read_through(position - skipped as u64, &mut bytes[start..][..whole])?;
-        let at = start + skipped;
-        bytes.copy_within(at..at + first, 0);
-        for (to, from) in (first..len).step_by(PAYLOAD).zip((at + first + HEADER..).step_by(BLOCK)) {
-            bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
-        }
-        bytes.truncate(len);
-        return Ok(bytes);
-    }
     let mut bytes = vec![0; span(position, len)];
     file.read_in_turns(position, &mut bytes)?;
     for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
