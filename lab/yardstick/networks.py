@@ -20,6 +20,15 @@ def inside(broker, *command, text=None):
     run("nsenter", f"--net=/run/netns/{broker.name}", *command, text=text)
 
 
+def start_proxy(hosts, certificate, logs, prefix=()):
+    """The hosts are those of brokers 0, 1, 2 and so on."""
+    config, script = logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
+    brokers = [f"{node}={host}" for node, host in enumerate(hosts)]
+    config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(certificate or "")}))
+    with open(logs / "haproxy.log", "w") as log:
+        return subprocess.Popen([*prefix, "haproxy", "-W", "-db", "-f", config], stdout=log, stderr=log)
+
+
 class Plain(Cluster):
     """Nine brokers in three racks behind a router, with nothing that helps a client."""
 
@@ -90,11 +99,8 @@ class Proxied(Plain):
     def build(self):
         super().build()
         self.router.add_host("proxy", PROXY)
-        config, script = self.logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
-        brokers = [f"{broker.node}={broker.host}" for broker in self.brokers]
-        config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(self.certificate or "")}))
-        with open(self.logs / "haproxy.log", "w") as log:
-            self.proxy = subprocess.Popen(on_host("proxy", self.load_cores, ["haproxy", "-W", "-db", "-f", config]), stdout=log, stderr=log)
+        hosts = [broker.host for broker in self.brokers]
+        self.proxy = start_proxy(hosts, self.certificate, self.logs, on_host("proxy", self.load_cores, []))
 
     def bootstrap_servers(self):
         return f"{PROXY}:{systems.CLIENT_PORT}"
