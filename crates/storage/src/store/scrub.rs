@@ -27,6 +27,8 @@ const LEAST_FIRST_PAUSE: Duration = Duration::from_secs(10);
 pub(super) struct Scrub {
     /// `None` while there are no segments.
     due: Option<Moment>,
+    /// When the pause before this pass began.
+    paused_at: Moment,
     /// What is left of this pass, with the offsets that each part is confined to. The last is being read.
     parts: Vec<(PartitionId, Range<Offset>)>,
     /// What is left of that one. Its end is fixed when its turn comes, since a log may grow faster than it is read.
@@ -52,10 +54,11 @@ impl Scrub {
 
     fn pause(&self, limits: &Limits) -> Duration {
         let first = limits.first_scrub_pause;
-        match self.has_passed {
-            true => self.period.map_or(limits.scrub_pause, |period| limits.scrub_pause.min(period / 2)),
+        let pause = match self.has_passed {
+            true => limits.scrub_pause,
             false => first.saturating_sub(self.earlier_uptime).max(LEAST_FIRST_PAUSE.min(first)),
-        }
+        };
+        self.period.map_or(pause, |period| pause.min(period / 2))
     }
 
     fn begin_pass(&mut self, logs: impl Iterator<Item = PartitionId>) {
@@ -90,13 +93,17 @@ impl Scrub {
 
 impl Store {
     pub fn set_scrub_period(&mut self, period: Duration) {
-        self.scrub.period = Some(period);
+        let scrub = &mut self.scrub;
+        scrub.period = Some(period);
+        if scrub.due.is_some() && scrub.parts.is_empty() {
+            scrub.due = Some(scrub.paused_at + scrub.pause(&self.limits));
+        }
     }
 
     /// Schedules a pass, unless there is one already or nothing to read.
     pub(super) fn plan_scrub(&mut self, now: Moment) {
         if self.scrub.due.is_none() && self.segments().next().is_some() {
-            self.scrub.due = Some(now + self.scrub.pause(&self.limits));
+            (self.scrub.paused_at, self.scrub.due) = (now, Some(now + self.scrub.pause(&self.limits)));
         }
     }
 

@@ -266,3 +266,15 @@ fn the_scrub_ends_within_its_period_however_much_is_stored_and_not_long_before()
         assert!((45..=60).contains(&found_after.unwrap()), "{found_after:?} s for {batches} batches");
     }
 }
+
+#[test]
+fn a_shorter_period_shortens_the_scrubs_pause_that_is_under_way() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(100);
+    rig.wait(1);
+    let (name, size) = rig.segment_files().into_iter().next().unwrap();
+    rig.disk.flip_bit(&name, size * 4);
+    rig.store.set_scrub_period(std::time::Duration::from_secs(4));
+    (0..4).for_each(|_| rig.wait(1));
+    assert!(rig.log().is_damaged());
+}
