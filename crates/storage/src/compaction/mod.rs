@@ -393,7 +393,7 @@ mod tests {
                     1,
                 );
             }
-            piece.write(&disk, &mut Vec::new(), false).unwrap();
+            piece.write(&disk, &mut Vec::new(), WriteBack::Later).unwrap();
             let plan = Plan { inputs: vec![input], segment_bytes: u64::MAX, ..Plan::default() };
             let mut pass =
                 Pass { spare_file: Some(file(3)), ..Pass::new(plan, Limits::default(), file(2), time) };
