@@ -2,17 +2,20 @@
 
 import itertools
 import random
+import re
 import subprocess
 import threading
 import time
 from contextlib import contextmanager
 
-from confluent_kafka import KafkaException
+from confluent_kafka import Consumer, KafkaException, TopicPartition
+from disks import push_out_of_memory, read_until
 from doors import do
 from rig import FAULT, Cluster, case, host
 from shoal_rig.broker import join_list
+from shoal_rig.shell import until
 from tiers import await_cold, fill, with_store
-from transactions import begin, committed_values, producer, unless_read
+from transactions import begin, committed_values, producer, servers, unless_read
 
 
 def second_cluster(cluster):
@@ -135,3 +138,31 @@ def backup_follows_a_topic_that_is_made_again(cluster):
     second = second_cluster(cluster)
     do(second, f"restore --from {cluster.folder}/backups")
     return unless_read(second, "again", ["new"] * 9) or unless_read(second, "t", values[33:])
+
+
+@case
+def copy_lacks_a_marker_that_was_given_up(cluster):
+    """Two transactions lose their abort markers. One producer then commits another, and one never writes again."""
+    cluster.grow(1), cluster.create("t", "--partitions 1 --set unclean.record.skip.enable=true")
+    writers = [producer(cluster, name) for name in "ab"]
+    [begin(writer, "aborted", "t") for writer in writers], [writer.abort_transaction(20) for writer in writers]
+    time.sleep(1), begin(writers[0], "kept", "t"), writers[0].commit_transaction(20)
+    push_out_of_memory(cluster, "t"), cluster.stop(1)
+    for file in cluster.data(1).glob("logs/*.log") if FAULT else []:
+        with open(file, "r+b") as opened:
+            for abort in re.finditer(b"\x08\0\0\0\0\x1c\0\0", opened.read()):
+                opened.seek(abort.end()), opened.write(b"=")
+    cluster.start(1), cluster.healthy(10)
+    assert read_until(cluster, "t", 5, 60) >= 5, "the markers were not given up"
+    second, log = second_cluster(cluster), cluster.folder / "mirror.log"
+    line = [cluster.shoal, "mirror", "--from", f"{host(1)}:9092", "--bootstrap", f"{host(7)}:9092"]
+    subprocess.Popen(line, stdout=log.open("w"), stderr=subprocess.STDOUT)
+    advice = FAULT and until(30, lambda: re.search(r"records before offset (\d+)", log.read_text()))
+    if FAULT and not advice:
+        return f"the mirror does not stop: {log.read_text()[-300:]}"
+    reader, seen = Consumer({**servers(second), "group.id": "reader", "auto.offset.reset": "earliest"}), []
+    reader.assign([TopicPartition("t", 0)]), reader.poll(1) if FAULT else None
+    FAULT and cluster.delete_records("t", int(advice[1]))
+    while b"kept" not in seen and (message := reader.poll(20)) is not None:
+        seen += [] if message.error() else [message.value()]
+    return seen != [b"kept"] and f"a reader of committed records at the standby got {seen[:5]}"

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::Credential;
@@ -42,6 +43,12 @@ impl Catalog {
 impl Topic {
     pub fn is_compacted(&self) -> bool {
         self.configs.get("cleanup.policy").is_some_and(|policy| policy.contains("compact"))
+    }
+
+    /// Whether a tombstone may come and go in so long.
+    pub fn may_purge_within(&self, time: Duration) -> bool {
+        let life = self.configs.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
+        self.is_compacted() && life.is_none_or(|ms| Duration::from_millis(ms) <= time)
     }
 
     pub fn keys(&self, name: &str, copy_id: Uuid) -> impl Iterator<Item = Key> + use<> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchError, BatchHeader, Offset};
+use shoal_base::{Batch, BatchError, BatchHeader, Offset, ProducerEpoch};
 use uuid::Uuid;
 
 /// For one partition, with the trouble in words. Every trouble is tried again, since a person may mend it meanwhile.
@@ -30,6 +30,9 @@ pub trait Sink: Send + Sync + 'static {
 
     /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
     fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
+
+    /// Those whose transactions it takes for open, though it may have deleted their records.
+    fn open_producers(&self, key: &Key) -> impl Future<Output = Outcome<Vec<ProducerEpoch>>> + Send;
 
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }

@@ -15,6 +15,7 @@ mod flow;
 mod mirror;
 mod plan;
 mod promote;
+mod trailing;
 mod verify;
 
 pub use backup::{Reach, Store, Summary};

@@ -18,6 +18,7 @@ use crate::commits::{self, Ends};
 use crate::ends::{Key, Name};
 use crate::flow::{Flow, Progress};
 use crate::plan::{Options, Plan, Planner, Preview};
+use crate::trailing::Trailing;
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 const BETWEEN_PLANS: Duration = Duration::from_secs(2);
@@ -126,7 +127,7 @@ impl Mirror {
         let warnings_of = |plan: &Plan| [&plan.preview.obstacles[..], &plan.preview.differences].concat();
         let mut told = BTreeSet::from_iter(warnings_of(&plan));
         let (source, target) = (self.source.clone(), self.target.clone());
-        let (flow, ends) = (Flow::start(source.clone(), target.clone()), RefCell::new(Ends::new()));
+        let (flow, mirrored) = (Flow::start(source.clone(), target.clone()), RefCell::new(Vec::new()));
 
         let mut planned = Ok(self.planner.carry_out(&catalog, plan).await?);
         let planning = async {
@@ -140,7 +141,7 @@ impl Mirror {
                     }
                     Ok(plan) => {
                         let keys = plan.mirrored();
-                        ends.replace(without_ends(&keys));
+                        mirrored.replace(keys.clone());
                         flow.copy(keys.into_iter().map(|key| (key, None)));
                         warn(&mut told, warnings_of(plan));
                     }
@@ -157,15 +158,13 @@ impl Mirror {
             }
         };
         let committing = async {
-            let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
+            let (mut told, mut pace, mut trailing) =
+                (BTreeSet::new(), Pace::new(BETWEEN_COMMITS), Trailing::default());
             loop {
                 pace.rest().await;
-                let ends = ends.borrow().clone();
-                let warnings = match copy_commits(&source, &target, &ends, true).await {
-                    Ok(groups) => groups.iter().map(|group| has_members_here(group)).collect(),
-                    Err(error) => vec![format!("{error:#}")],
-                };
-                warn(&mut told, warnings);
+                let keys = mirrored.borrow().clone();
+                let warnings = trailing.copy(&source, &target, &keys).await;
+                warn(&mut told, warnings.unwrap_or_else(|error| vec![format!("{error:#}")]));
             }
         };
         let reporting = async {
@@ -213,18 +212,6 @@ pub async fn status(
         }
     }
     Ok(topics.into_values().collect())
-}
-
-/// Gives the groups that have members at the target, and lack commits there.
-pub(crate) async fn copy_commits(
-    source: &Cluster,
-    target: &Cluster,
-    ends: &Ends,
-    only_while_mirrored: bool,
-) -> Result<Vec<String>> {
-    // The source's are read last, so that they are the newer.
-    let present = target.groups().await?;
-    target.commit(&commits::lacking(&source.groups().await?, &present, ends), only_while_mirrored).await
 }
 
 /// While a topic is mirrored, a consumer may be ahead of its end. It waits there.

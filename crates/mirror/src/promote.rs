@@ -14,7 +14,7 @@ use crate::catalog::Selection;
 use crate::cluster::Cluster;
 use crate::commits::{self, Ends, Groups, end_in};
 use crate::ends::{Key, Source};
-use crate::mirror::{Mirror, copy_commits, ends_of, first_and_count, has_members_here};
+use crate::mirror::{Mirror, ends_of, first_and_count, has_members_here};
 
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
@@ -52,7 +52,8 @@ impl Mirror {
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
         // promotion that was interrupted here is finished by the next.
         let all = plan.keys(|_, _| true);
-        copy_commits(source, target, &ends_of(&all, target.ends(&all).await?), false).await?;
+        let (reached, present) = (ends_of(&all, target.ends(&all).await?), target.groups().await?);
+        target.commit(&commits::lacking(&source.groups().await?, &present, &reached), false).await?;
         if let Some(key) = moved(&keys, &ends, &source.ends(&keys).await?) {
             bail!(
                 "the topics are promoted, but {key} has since been written to at the source, and those records are not here"

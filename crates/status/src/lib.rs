@@ -18,7 +18,7 @@ mod traffic;
 pub use census::{Counts, TopicSummary};
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
-pub use mirrors::MirroredTopic;
+pub use mirrors::{MirroredTopic, Standstill, Standstills};
 pub use object_store::ObjectStore;
 pub use question::{Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};

@@ -1,6 +1,9 @@
-//! The topics that a mirror has made.
+//! What mirrors and backups are told: the topics that a mirror has made, and whether commits stand still.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shoal_base::{LeaderEpoch, Moment};
 use shoal_metadata::{Image, Mirror};
 use uuid::Uuid;
 
@@ -19,4 +22,29 @@ impl MirroredTopic {
         });
         mirrored.collect()
     }
+}
+
+/// A shard of transactions whose commits all have their markers. If it gives the same twice, it has decided none between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standstill {
+    pub shard: u32,
+    pub epoch: LeaderEpoch,
+    pub loaded: Moment,
+    /// Since then.
+    pub commits: u64,
+}
+
+impl Standstill {
+    /// A tagged field of ListTransactions, which then lists none. In the request it is a big-endian `u32`, the milliseconds
+    /// for which commits are to wait from now on. In the response it is [`Standstills`].
+    pub const TAG: i32 = 0x5370;
+    /// A backup that dies holds commits up for no longer.
+    pub const LONGEST: Duration = Duration::from_secs(5);
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standstills {
+    /// How many the cluster has, which is none until the first transaction.
+    pub shards: usize,
+    pub here: Vec<Standstill>,
 }

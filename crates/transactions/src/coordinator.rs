@@ -71,6 +71,19 @@ impl Coordinator {
         self.shared.room.total() / 4
     }
 
+    /// Has each shard that serves hold commits for so long from now. One answer follows for each ticket taken.
+    pub fn pause(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        length: Duration,
+        mut take_ticket: impl FnMut() -> Ticket,
+    ) {
+        for (_, shard) in self.runtime.shards_mut(replicas).filter(|it| it.0 == Readiness::Serving) {
+            shard.pause(now.at, length, take_ticket());
+        }
+    }
+
     /// Roughly what the id's partitions take in memory here.
     pub fn bytes_of(&self, image: &Image, transactional_id: &str) -> usize {
         let shard = home_of(image, transactional_id).and_then(|id| self.runtime.shard(id.index));

@@ -13,6 +13,7 @@
 mod coordinator;
 mod entry;
 mod limits;
+mod pause;
 mod producer_ids;
 mod question;
 mod shard;

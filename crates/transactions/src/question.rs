@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, ProducerOwner};
 use shoal_coordinator::Ticket;
+use shoal_status::Standstill;
 
 pub struct Asked<'a> {
     pub ticket: Ticket,
@@ -54,6 +55,8 @@ pub enum Answer {
     Described(Description),
     /// The ids of this partition of the topic.
     Listed(u32, Vec<(String, Summary)>),
+    /// `None` while the markers of a commit are under way.
+    Paused(Option<Standstill>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold,
-    TransactionMessage, decode, encode, mark, threshold,
+    TransactionMessage, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Term, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
 use shoal_replication::Replicas;
+use shoal_status::Standstill;
 
 use crate::coordinator::Shared;
 use crate::entry::{ENTRY_BYTES, Entry, Wait};
+use crate::pause::Pause;
 use crate::state::{Cause, Context, State};
 use crate::{Answer, Asked, Flow, Outcome, Question, Refusal, TOPIC};
 
@@ -67,11 +69,16 @@ pub struct Shard {
     changes: u64,
     /// When each open transaction began, as far as we have seen.
     open: BTreeMap<Arc<str>, Moment>,
+    pause: Pause,
     turn: Turn<Output>,
 }
 
 impl Shard {
     pub fn handle(&mut self, world: &mut World, asked: Asked) {
+        if self.pause.hold(&asked) {
+            mark!("transactions: a commit waits for a backup");
+            return;
+        }
         let ticket = asked.ticket;
         let output = self.decide(world, asked).unwrap_or_else(|refusal| Output::Answer(ticket, Err(refusal)));
         self.turn.outputs.push(output);
@@ -130,6 +137,14 @@ impl Shard {
         self.turn
             .outputs
             .push(Output::Answer(ticket, Ok(Answer::Listed(self.term.id.index, listed.collect()))));
+    }
+
+    pub fn pause(&mut self, now: Moment, length: Duration, ticket: Ticket) {
+        self.pause.set(now, length);
+        let (Term { id, epoch }, commits) = (self.term, self.pause.commits);
+        let standstill = Standstill { shard: id.index, epoch, loaded: self.load_began, commits };
+        let is_still = !self.entries.values().any(|entry| entry.state.is_committing());
+        self.turn.outputs.push(Output::Answer(ticket, Ok(Answer::Paused(is_still.then_some(standstill)))));
     }
 
     /// A permit that rests on durable records alone goes out at once. Should we have been deposed, our successor sends the
@@ -284,11 +299,12 @@ impl Shard {
         }
         if entry.lapses <= now.at {
             entry.lapses = now.at + LAPSE_AGAIN_AFTER;
-            if entry.state.is_open() {
+            // Its commit may be among those that wait.
+            if entry.state.is_open() && self.pause.deadline().is_none() {
                 mark!("transactions: a transaction times out");
                 tracing::info!("the transaction of {name:?} has timed out, and is aborted");
                 _ = self.change(world, name, |entry, cx| entry.state.time_out(cx));
-            } else if !entry.state.is_ending() && entry.changed == entry.synced {
+            } else if !entry.state.is_open() && !entry.state.is_ending() && entry.changed == entry.synced {
                 return self.expire(world, name);
             }
         }
@@ -377,8 +393,8 @@ impl shoal_coordinator::Shard for Shard {
     const WAITERS: u64 = 1 << 62;
 
     fn new(_: &mut Shared, now: Moment, term: Term) -> Self {
-        let (entries, by_producer, alarms, unsaved, open, turn) = Default::default();
-        Self { term, load_began: now, entries, by_producer, alarms, unsaved, changes: 0, open, turn }
+        let (entries, by_producer, alarms, unsaved, open, pause, turn) = Default::default();
+        Self { term, load_began: now, entries, by_producer, alarms, unsaved, changes: 0, open, pause, turn }
     }
 
     fn restore(&mut self, _: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
@@ -413,6 +429,7 @@ impl shoal_coordinator::Shard for Shard {
 
     fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, _: bool) {
         let world = &mut World { now, replicas, shared };
+        self.pause.poll(now.at).iter().for_each(|held| self.handle(world, held.asked()));
         while self.alarms.first().is_some_and(|(at, _)| *at <= now.at)
             && let Some((_, name)) = self.alarms.pop_first()
         {
@@ -422,7 +439,7 @@ impl shoal_coordinator::Shard for Shard {
     }
 
     fn deadline(&self) -> Option<Moment> {
-        self.alarms.first().map(|&(at, _)| at)
+        earliest([self.alarms.first().map(|&(at, _)| at), self.pause.deadline()])
     }
 
     fn turn(&mut self) -> &mut Turn<Output> {
@@ -457,7 +474,8 @@ impl shoal_coordinator::Shard for Shard {
             Output::Answer(ticket, _) | Output::Wait(_, Wait { ticket, .. }) => Some(ticket),
             Output::Message(..) | Output::Saved { .. } => None,
         });
-        let tickets = decided.chain(self.entries.values().flat_map(Entry::waiting));
+        let tickets =
+            decided.chain(self.entries.values().flat_map(Entry::waiting)).chain(self.pause.waiting());
         shared.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
     }
 }

@@ -132,6 +132,10 @@ impl State {
         !self.endings.is_empty()
     }
 
+    pub fn is_committing(&self) -> bool {
+        self.endings.iter().any(|ending| ending.marker.commits)
+    }
+
     /// For how long the open transaction may go on. The date may be wrong, but that costs no more than an abort.
     pub fn time_left(&self, unix_ms: i64) -> Duration {
         let age_ms = unix_ms.saturating_sub(self.began_unix_ms.unwrap_or(unix_ms));

@@ -86,14 +86,16 @@ pub struct State {
     known_from: u8,
     /// How far another replica had deleted when tiering began.
     other_start: u8,
-    has_deleted_elsewhere: bool,
+    /// For the checks: the same, which no loss takes back.
+    deleted_elsewhere: u8,
     upload: Option<Object>,
     late_upload: Option<Object>,
     store: List<Object, 4>,
     uploads: u8,
     losses: u8,
     rollbacks: u8,
-    has_forgotten: bool,
+    /// The offsets of the object that the store has lost.
+    forgotten: Option<(u8, u8)>,
     /// For the checks: how far this leader's retention has come, how far deletion was ever decided, and the records
     /// that were on record as uploaded.
     expired: u8,
@@ -156,6 +158,23 @@ impl Tiers {
             let sound = self.object_at(it, offset).filter(|object| !object.is_garbled);
             (offset, sound.map(|object| object.records[usize::from(offset)]))
         })
+    }
+
+    /// The offsets at which a consumer gets an error, though nothing excuses that.
+    fn unexcused(&self, it: &State) -> impl Iterator<Item = u8> {
+        let is_missing = |at| it.forgotten.is_some_and(|(base, end)| (base..end).contains(&at));
+        // After both disasters, the log may have lost every record by which it could tell that an object is of its history.
+        let is_unrecognised = move |at: u8| {
+            let has_the_record = |object: &&Object| {
+                object.base <= at && object.records[usize::from(at)] == it.records[usize::from(at)]
+            };
+            let mut holders = it.store.iter().filter(has_the_record);
+            it.rollbacks > 0
+                && it.losses > 0
+                && holders.any(|&object| !object.is_garbled && self.fitting_part(it, object).end <= at)
+        };
+        let failed = self.remote_reads(it).filter(|(_, read)| read.is_none()).map(|(at, _)| at);
+        failed.filter(move |&at| !is_missing(at) && !is_unrecognised(at))
     }
 
     fn elect(&self, it: &mut State, end: u8) {
@@ -236,7 +255,8 @@ impl Model for Tiers {
         }
         allow(Step::BackUp, it.rollbacks < self.rollbacks);
         allow(Step::RollBack, it.rollbacks < self.rollbacks && it.epoch < self.epochs);
-        (0..it.store.len()).for_each(|at| allow(Step::Forget(at), self.store_forgets && !it.has_forgotten));
+        (0..it.store.len())
+            .for_each(|at| allow(Step::Forget(at), self.store_forgets && it.forgotten.is_none()));
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -245,7 +265,7 @@ impl Model for Tiers {
             Step::Write => (it.records[usize::from(it.end)], it.end) = (it.epoch, it.end + 1),
             Step::DeleteElsewhere => {
                 (it.other_start, it.deleted) = (it.other_start + 1, it.other_start + 1);
-                it.has_deleted_elsewhere = true;
+                it.deleted_elsewhere = it.other_start;
             }
             Step::HearOfOtherStart => it.local_start = it.other_start,
             Step::BeginUpload { end } => {
@@ -306,7 +326,7 @@ impl Model for Tiers {
             }
             Step::Forget(at) => {
                 it.store = it.store.iter().copied().filter(|object| *object != state.store[at]).collect();
-                it.has_forgotten = true;
+                it.forgotten = Some((state.store[at].base, state.store[at].end));
             }
         }
         Some(it)
@@ -320,19 +340,10 @@ impl Model for Tiers {
                     .all(|(at, read)| read.is_none_or(|read| read == it.records[usize::from(at)]))
             }),
             Property::always("what has not been deleted can be read", |model: &Self, it: &State| {
-                // After both disasters the log may be unable to tell that an object is of its history.
-                let is_kept = |at| {
-                    it.rollbacks > 0
-                        && it.losses > 0
-                        && it.store.iter().any(|it| (it.base..it.end).contains(&at))
-                };
-                it.has_forgotten
-                    || model
-                        .remote_reads(it)
-                        .all(|(at, read)| read.is_some() || at < it.deleted || is_kept(at))
+                model.unexcused(it).all(|at| at < it.deleted)
             }),
             Property::always("the start passes only what was deleted", |_, it: &State| {
-                it.has_forgotten && it.rollbacks > 0 || it.recorded.start <= it.deleted
+                it.recorded.start <= it.deleted
             }),
             Property::always("an uploaded record never changes", |_, it: &State| {
                 (0..usize::from(it.recorded.end))
@@ -341,12 +352,10 @@ impl Model for Tiers {
             Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
                 // A garbled upload of records that were deleted just then raises a false alarm.
-                let is_garbled = it.has_deleted_elsewhere && it.store.iter().any(|object| object.is_garbled);
-                !is_settled
-                    || is_garbled
-                    || it.has_forgotten
-                    || it.rollbacks > 0
-                    || model.remote_reads(it).all(|it| it.1.is_some())
+                let is_garbled =
+                    |at| at < it.deleted_elsewhere && model.object_at(it, at).is_some_and(|it| it.is_garbled);
+                let is_rolled_back = |at| it.rollbacks > 0 && at < it.deleted;
+                !is_settled || model.unexcused(it).all(|at| is_garbled(at) || is_rolled_back(at))
             }),
         ]
     }

@@ -7,7 +7,7 @@ use shoal_kafka_codec::messages::list_transactions_response as listed;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation, ResourceKind};
-use shoal_status::UNLISTED_TAG;
+use shoal_status::{Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
 use super::Transactions;
@@ -93,6 +93,9 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
 
 impl Handler for ListTransactionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
+            return super::pause::pause(tag, api, call);
+        }
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
         let Transactions { coordinator, inquiries } = &mut api.transactions;

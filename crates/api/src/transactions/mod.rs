@@ -2,6 +2,7 @@
 
 mod describe;
 mod offsets;
+mod pause;
 mod producing;
 
 use shoal_base::{BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};

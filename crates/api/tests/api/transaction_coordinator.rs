@@ -5,6 +5,7 @@ use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Mirror, Partition, Record, Settings, Topic};
 use shoal_records::Codec;
+use shoal_status::{Standstill, Standstills};
 use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster, partition};
@@ -94,6 +95,16 @@ impl Cluster {
         let request = DescribeTransactionsRequest::default().with_transactional_ids(vec![id()]);
         let found = self.ask(self.led_by(self.home()), 0, &request).transaction_states.remove(0);
         outcome(found.error_code).map(|()| found.transaction_state.to_string())
+    }
+
+    /// Gives what the shard of our id says.
+    fn pause(&mut self, ms: u32) -> Option<Standstill> {
+        let tag = ms.to_be_bytes().to_vec().into();
+        let request = ListTransactionsRequest::default().with_unknown_tagged_field(Standstill::TAG, tag);
+        let response = self.ask(self.led_by(self.home()), 0, &request);
+        let told: Standstills =
+            shoal_base::decode(&response.unknown_tagged_fields[&Standstill::TAG]).unwrap();
+        told.here.into_iter().find(|it| it.shard == self.home().index)
     }
 
     fn set(&mut self, name: &str, value: &str) {
@@ -527,4 +538,47 @@ fn a_mirrored_partition_cannot_be_added_and_so_gets_no_marker() {
     assert_eq!(producer.write(cluster, 0), Err(PolicyViolation));
     assert_eq!(producer.end(cluster, false), Err(InvalidTxnState));
     assert_eq!(cluster.brokers[0].replicas.log(partition(0)).unwrap().end(), 0);
+}
+
+#[test]
+fn a_commit_waits_for_a_backup_and_neither_times_out_nor_waits_for_a_dead_one() {
+    for is_dead in [false, true] {
+        in_both_flows(|cluster, mut producer| {
+            producer.write(cluster, 0).unwrap();
+            cluster.wait(TIMEOUT_MS as u64 - 1000);
+            let (before, connection) = (cluster.pause(u32::MAX).unwrap(), cluster.connect(0));
+            assert!(producer.send_end(cluster, connection, true).is_none());
+            cluster.wait(4900);
+            assert_eq!(cluster.readable(0), (0, true));
+            if is_dead {
+                cluster.wait(100);
+            }
+            assert_eq!(cluster.pause(0) == Some(before), !is_dead);
+            assert_eq!(
+                cluster.receive::<EndTxnRequest>(connection, producer.version()).unwrap().error_code,
+                0
+            );
+            assert_eq!(cluster.readable(0), (1, false));
+        });
+    }
+}
+
+#[test]
+fn a_shard_does_not_stand_still_with_a_marker_under_way_or_across_a_failover() {
+    in_both_flows(|cluster, mut producer| {
+        [0, 1].into_iter().for_each(|index| producer.write(cluster, index).unwrap());
+        cluster.hand_over(partition(1), None);
+        producer.end(cluster, true).unwrap();
+        assert_eq!(cluster.pause(5000), None);
+        cluster.hand_over(partition(1), Some(0));
+        cluster.wait(500);
+        producer.write(cluster, 0).unwrap();
+        let (before, connection) = (cluster.pause(5000).unwrap(), cluster.connect(0));
+        assert!(producer.send_end(cluster, connection, true).is_none());
+        cluster.hand_over(cluster.home(), Some(1));
+        let refusal = cluster.receive::<EndTxnRequest>(connection, producer.version()).unwrap();
+        assert_eq!(outcome(refusal.error_code), Err(NotCoordinator));
+        cluster.hand_over(cluster.home(), Some(0));
+        assert_ne!(cluster.pause(0).unwrap(), before);
+    });
 }

@@ -28,6 +28,9 @@ pub struct Manifest {
     pub settings: BTreeMap<String, String>,
     pub quotas: Vec<Quota>,
     pub groups: Groups,
+    /// It does not end at a [cut](super::cut), so a transaction may be there in part.
+    #[serde(default)]
+    pub may_be_torn: bool,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }

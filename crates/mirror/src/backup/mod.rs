@@ -1,19 +1,20 @@
 //! Backups: a mirror into an object store that ends, and a mirror out of it that is then promoted.
 
+mod cut;
+mod making;
 mod manifest;
 mod records;
 mod store;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use shoal_base::Offset;
 use shoal_client::Scope;
-use tokio::time::{Instant, sleep};
-use uuid::Uuid;
 
+use self::making::copy_to_a_cut;
 use self::manifest::{Log, Manifest};
 use self::records::{Reader, Writer};
 pub use self::store::Store;
@@ -26,9 +27,8 @@ use crate::flow::Flow;
 use crate::mirror::{News, ends_of};
 use crate::plan::{Options, Planner};
 
-/// For the transactions that are open when a backup begins.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
+                    docs/backup.md";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
@@ -37,6 +37,8 @@ pub struct Summary {
     pub cluster: String,
     pub bytes: u64,
     pub groups: usize,
+    /// A transaction may be there in part.
+    pub may_be_torn: bool,
     pub partitions: Vec<Reach>,
 }
 
@@ -71,6 +73,7 @@ impl Summary {
                 .map(|extent| extent.bytes)
                 .sum(),
             groups: manifest.groups.len(),
+            may_be_torn: manifest.may_be_torn,
             partitions: partitions.collect(),
         }
     }
@@ -101,8 +104,6 @@ impl Store {
             Some(name) => Some(self.read(name).await.context("add --full to do without the last backup")?),
             None => None,
         };
-        // Commits come first, so that none lies beyond its partition's end.
-        let mut groups = source.groups().await?;
         let catalog = source.catalog(&options.selection, options.with_access).await?;
         options.selection.check_names("the cluster", catalog.topics.keys())?;
         // The newest backup is the one that is restored, and the older ones are pruned.
@@ -120,10 +121,6 @@ impl Store {
                 "only a super user of Shoal can read the users' credentials; log in as one, or add --without-access"
             );
         }
-        groups
-            .values_mut()
-            .for_each(|group| group.commits.retain(|topic, _| catalog.topics.contains_key(topic)));
-        groups.retain(|_, group| !group.commits.is_empty());
 
         let number = last_name.and_then(|name| number_of(&name)).map_or(1, |last| last.saturating_add(1));
         let mut manifest = Manifest {
@@ -131,22 +128,23 @@ impl Store {
             began_unix_ms,
             settings: source.settings().await?,
             quotas: source.needed("read the quotas", source.quotas().await)?,
-            groups,
-            logs: Default::default(),
             catalog,
+            ..Manifest::default()
         };
         self.begin_logs(&mut manifest, last.filter(|_| !full).unwrap_or_default()).await?;
-        let keys = Vec::from_iter(
-            manifest.catalog.topics.iter().flat_map(|(name, topic)| topic.keys(name, Uuid::max())),
-        );
-        let ends = settled_ends(&source, &keys).await?;
 
         let writer = Arc::new(Writer::new(self.clone(), manifest));
-        let flow = Flow::start(source, writer.clone());
-        flow.copy(keys.into_iter().zip(ends.into_iter().map(Some)));
-        let copying = flow.finish(|progress| report(News::Progress(progress))).await;
-        copying.context("no backup was made")?;
-        let manifest = writer.manifest().clone();
+        copy_to_a_cut(&source, &writer, &options.selection, &mut report)
+            .await
+            .context("no backup was made")?;
+        let mut manifest = writer.manifest().clone();
+        manifest.groups.retain(|_, group| {
+            group.commits.retain(|topic, _| manifest.catalog.topics.contains_key(topic));
+            !group.commits.is_empty()
+        });
+        if manifest.may_be_torn {
+            report(News::Warning(TORN.into()));
+        }
         self.check_objects(&manifest, &Selection::default()).await.context("no backup was made")?;
         self.write(&manifest).await.map(|()| Summary::of(&manifest, &Selection::default()))
     }
@@ -210,6 +208,9 @@ impl Store {
         let plan = planner.plan(catalog).await?;
         report(News::Preview(plan.preview.clone()));
         plan.preview.refuse_obstacles()?;
+        if manifest.may_be_torn {
+            report(News::Warning(TORN.into()));
+        }
         if is_whole {
             let present = target.catalog(&Selection::default(), false).await?.topics;
             let other = present.keys().find(|name| !plan.copies.contains_key(*name));
@@ -258,15 +259,4 @@ impl Store {
         target.promote(plan.copies.values().map(|(topic, copy)| (copy, topic.epoch)), &all).await?;
         Ok(Summary::of(&manifest, &selection))
     }
-}
-
-/// Ends by which the transactions that are open now have ended, if they do so soon. A restore aborts any other.
-async fn settled_ends(source: &Cluster, keys: &[Key]) -> Result<Vec<Offset>> {
-    let (ends, give_up) = (source.ends(keys).await?, Instant::now() + LONGEST_WAIT);
-    while Instant::now() < give_up
-        && source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end)
-    {
-        sleep(BETWEEN_LOOKS).await;
-    }
-    source.ends(keys).await
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
-use shoal_base::{Offset, crc32c};
+use shoal_base::{Offset, ProducerEpoch, crc32c};
 
 use super::manifest::{Extent, Manifest};
 use super::store::{RECORDS, Store};
@@ -67,11 +67,16 @@ impl Sink for Writer {
         Ok(!self.manifest().log(key).open.is_empty())
     }
 
+    /// A transaction goes with its records here.
+    async fn open_producers(&self, _: &Key) -> Outcome<Vec<ProducerEpoch>> {
+        Ok(Vec::new())
+    }
+
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         let mut manifest = self.manifest();
         for (key, start) in starts {
             let log = manifest.log_mut(key);
-            log.bounds.start = *start;
+            log.bounds.start = log.bounds.start.max(*start);
             log.extents.retain(|extent| extent.end > *start);
             log.open.retain(|_, end| *end > *start);
         }

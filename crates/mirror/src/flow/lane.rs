@@ -74,17 +74,24 @@ impl Track {
             }
             (self.unchecked, self.read_at, state.is_joined) = (None, self.read_at.max(self.end), true);
         }
-        let batches = skips::until_next_skip(batches);
+        let mut batches = skips::until_next_skip(batches);
+        if let Some(goal) = state.goal.map(|goal| goal.max(self.read_at + Offset::from(self.end < goal))) {
+            let wanted = batches.clone().take_while(|it| it.base_offset() < goal);
+            let ends_in_gap =
+                wanted.bytes().len() < batches.bytes().len() && wanted.end().unwrap_or(self.read_at) < goal;
+            // Compaction may have removed a key's value for one that lies beyond the goal.
+            if ends_in_gap || wanted.has_gaps(self.read_at) {
+                state.goal = Some(goal.max(state.source.end));
+            } else {
+                batches = wanted;
+            }
+        }
         let Some(end) = batches.end() else {
             if state.is_joined && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
                 state.copying.note(Ok(()));
             }
             return Ok(None);
         };
-        // Compaction may have removed a key's value for one that lies beyond the goal.
-        if state.goal.is_some_and(|goal| goal < state.source.end) && batches.has_gaps(self.read_at) {
-            state.goal = Some(state.source.end);
-        }
         self.read_at = end;
         Ok(Some(Piece { key: self.partition.key.clone(), from: mem::replace(&mut self.end, end), batches }))
     }
@@ -150,8 +157,9 @@ pub(super) async fn run(
                 continue;
             };
             let mut taken = fetched.and_then(|fetched| track.take(fetched));
-            if let Ok(Some(piece)) = &taken {
-                taken = skips::check(&*sink, piece).await.and(taken);
+            if let Ok(Some(piece)) = taken {
+                let start = track.partition.state().source.start;
+                taken = skips::prepare(&*sink, piece, start).await.map(Some);
             }
             match taken {
                 Ok(None) => tracks.push(track),

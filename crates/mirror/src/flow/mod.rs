@@ -254,10 +254,11 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
             {
                 // The source has deleted all that it had, and only a batch can move a log's end.
                 let batches = NewBatch::empty().place(end - 1, LeaderEpoch(0)).into();
-                emptied.push((
-                    Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches },
-                    track,
-                ));
+                let piece = Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches };
+                match skips::prepare(&*sink, piece, start).await {
+                    Ok(piece) => emptied.push((piece, track)),
+                    Err(words) => track.partition.state().copying.note(Err(words)),
+                }
             }
             Ok((tail, located)) => {
                 track.begin(tail, located);

@@ -1,9 +1,11 @@
-//! A copy does not pass records that the source has given up while it has an open transaction.
+//! A copy takes care where the source lacks records, since a transaction's marker may have been among them. That
+//! transaction would get the outcome of its producer's next.
 //!
-//! The marker may have been among them, and the transaction would then get the outcome of its producer's next. The source
-//! serves a placeholder for such records. Those come only at the front of a piece, so the sink can be asked about all before.
+//! For records that it has given up, the source serves a placeholder. Those come only at the front of a piece, so the sink
+//! can be asked about all before. For records that it has deleted it serves nothing.
 
-use shoal_base::Skip;
+use shoal_base::{LeaderEpoch, Marker, Offset, Skip};
+use shoal_records::marker_batch;
 
 use crate::ends::{Batches, Outcome, Piece, Sink};
 
@@ -17,8 +19,25 @@ pub(super) fn until_next_skip(mut batches: Batches) -> Batches {
     })
 }
 
-/// The sink must have stored all that comes before the piece.
-pub(super) async fn check(sink: &impl Sink, Piece { key, from, batches }: &Piece) -> Outcome<()> {
+/// The sink must have stored all that comes before the piece. The source starts at `start`.
+pub(super) async fn prepare(sink: &impl Sink, piece: Piece, start: Offset) -> Outcome<Piece> {
+    let base = piece.batches.headers().next().expect("a piece has a batch").base_offset();
+    if piece.from == 0 || piece.from >= start.min(base + 1) {
+        return check(sink, &piece).await.map(|()| piece);
+    }
+    // All that the copy has must be gone before any later marker can end a transaction of it.
+    sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
+    // Those transactions would hold readers up for good. Their markers have left room for ours.
+    let open = sink.open_producers(&piece.key).await?;
+    let markers = open.into_iter().zip(piece.from..base).map(|(producer, offset)| {
+        let marker = Marker { producer, number: 0, commits: false, coordinator_epoch: -1 };
+        marker_batch(marker, 0).place(offset, LeaderEpoch(0)).into()
+    });
+    let batches = Batches::concat(&Vec::from_iter(markers.chain([piece.batches])));
+    Ok(Piece { batches, ..piece })
+}
+
+async fn check(sink: &impl Sink, Piece { key, from, batches }: &Piece) -> Outcome<()> {
     match batches.clone().take_while(Skip::is_placeholder).end() {
         Some(end) if sink.has_open_transaction(key, *from).await? => Err(format!(
             "the source has given up records among offsets {from} to {}, which may have held the marker of a transaction \

@@ -90,6 +90,14 @@ impl Sink for Memory {
         let write = |Piece { from, batches, .. }: &Piece| {
             let (mut log, mut batches) = (self.log(), batches.clone());
             assert_eq!(*from, log.bounds.end, "a flow that is alone never guesses wrong");
+            let is_open = log
+                .batches
+                .last()
+                .is_some_and(|it| it.header().is_transactional() && !it.header().is_control());
+            assert!(
+                !(is_open && batches.has_gaps(*from) && log.bounds.start < *from),
+                "a later marker could end a transaction that the copy still has"
+            );
             log.bounds.end = batches.end().unwrap();
             log.batches.extend(std::iter::from_fn(|| batches.pop_front()));
             self.answer(())
@@ -101,6 +109,12 @@ impl Sink for Memory {
         let log = self.log();
         let last = log.batches.iter().map(Batch::header).rfind(|it| it.is_transactional());
         self.answer(last.is_some_and(|it| !it.is_control()))
+    }
+
+    async fn open_producers(&self, key: &Key) -> Outcome<Vec<ProducerEpoch>> {
+        Ok(Vec::from_iter(
+            self.has_open_transaction(key, 0).await?.then_some(ProducerEpoch { id: 7, epoch: 0 }),
+        ))
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
@@ -210,5 +224,25 @@ async fn a_copy_stops_where_a_marker_may_have_been_given_up_until_the_source_del
         source.log().bounds.start = at + 1;
         flow.finish(drop).await.unwrap();
         assert_eq!(sink.log().bounds, Bounds { start: at + 1, end });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_whose_marker_was_deleted_unseen_does_not_stay_open() {
+    let (source, sink) = (transactions("rm"), transactions("r"));
+    source.push(2, "plain");
+    source.log().bounds.start = 2;
+    flow(&source, &sink, Some(3)).finish(drop).await.unwrap();
+    let log = sink.log();
+    assert!(log.batches[1].header().is_control() && log.bounds == Bounds { start: 2, end: 3 });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_ends_just_at_its_goal_unless_a_gap_reaches_that() {
+    for (lacking, end) in [(8, 30), (9, 9), (-1, 9)] {
+        let (source, sink) =
+            (Memory::of((0..30).filter(|&it| it != lacking), "first"), Arc::<Memory>::default());
+        flow(&source, &sink, Some(9)).finish(drop).await.unwrap();
+        assert_eq!(sink.log().bounds.end, end);
     }
 }

@@ -3,6 +3,8 @@
 
 mod partition;
 mod reader;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -6,13 +6,12 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::slice;
 use std::sync::Arc;
 
 use shoal_base::{Batch, Offset};
 use shoal_records::Records;
 
-use super::reader::Reader;
+use super::reader::{Reader, Side};
 use crate::cluster::Cluster;
 use crate::ends::{Key, Outcome};
 
@@ -47,8 +46,8 @@ struct Print {
 }
 
 /// One reading of both sides.
-struct Pass {
-    readers: [Reader; 2],
+struct Pass<S> {
+    readers: [Reader<S>; 2],
     offsets: Range<Offset>,
     is_compacted: bool,
     records: u64,
@@ -58,7 +57,7 @@ struct Pass {
 }
 
 pub async fn compare(
-    sides: [Arc<Cluster>; 2],
+    sides: [Arc<impl Side>; 2],
     key: Key,
     [theirs, ours]: [Extent; 2],
     rules: Rules,
@@ -94,7 +93,7 @@ pub async fn compare(
     Ok(Compared { records, difference })
 }
 
-impl Pass {
+impl<S: Side> Pass<S> {
     /// Gives the first difference between records.
     async fn run(&mut self) -> Outcome<Option<String>> {
         loop {
@@ -141,7 +140,7 @@ impl Pass {
         self.readers[0].start.max(self.readers[1].start)
     }
 
-    async fn differing_value(&mut self, sides: &[Arc<Cluster>; 2], key: &Key) -> Outcome<Option<String>> {
+    async fn differing_value(&mut self, sides: &[Arc<S>; 2], key: &Key) -> Outcome<Option<String>> {
         let (start, values) = (self.start(), &mut self.values);
         values
             .retain(|_, value| value[0] != value[1] && value.iter().flatten().any(|&offset| offset >= start));
@@ -153,10 +152,7 @@ impl Pass {
                 if values.is_empty() {
                     break;
                 }
-                let end = side
-                    .last_stable_offsets(slice::from_ref(key))
-                    .await
-                    .map_err(|error| format!("{error:#}"))?[0];
+                let end = side.last_stable(key).await?;
                 if end <= from {
                     break;
                 }
@@ -178,10 +174,10 @@ impl Pass {
 }
 
 pub struct Extent {
-    start: Offset,
+    pub start: Offset,
     /// The last stable offset, before and after the end was asked for.
-    stable: Range<Offset>,
-    end: Offset,
+    pub stable: Range<Offset>,
+    pub end: Offset,
 }
 
 pub async fn extents(cluster: &Cluster, keys: &[Key]) -> anyhow::Result<Vec<Extent>> {

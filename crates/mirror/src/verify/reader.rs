@@ -16,8 +16,29 @@ const BYTES: usize = 4 << 20;
 const WAIT: Duration = Duration::from_millis(500);
 const BACKOFF: Duration = Duration::from_millis(200);
 
-pub struct Reader {
-    cluster: Arc<Cluster>,
+/// What is compared.
+pub trait Side: Source {
+    fn role(&self) -> &str;
+    fn patience(&self) -> Duration;
+    fn last_stable(&self, key: &Key) -> impl Future<Output = Outcome<Offset>> + Send;
+}
+
+impl Side for Cluster {
+    fn role(&self) -> &str {
+        self.role()
+    }
+
+    fn patience(&self) -> Duration {
+        self.client.config().patience
+    }
+
+    async fn last_stable(&self, key: &Key) -> Outcome<Offset> {
+        Ok(self.last_stable_offsets(slice::from_ref(key)).await.map_err(|error| format!("{error:#}"))?[0])
+    }
+}
+
+pub struct Reader<S> {
+    cluster: Arc<S>,
     cursor: Cursor,
     only_committed: bool,
     /// No batch that begins here or later is given.
@@ -30,13 +51,8 @@ pub struct Reader {
     pub start: Offset,
 }
 
-impl Reader {
-    pub fn new(
-        cluster: Arc<Cluster>,
-        key: Key,
-        Range { start, end }: Range<Offset>,
-        only_committed: bool,
-    ) -> Self {
+impl<S: Side> Reader<S> {
+    pub fn new(cluster: Arc<S>, key: Key, Range { start, end }: Range<Offset>, only_committed: bool) -> Self {
         let (unread, aborted, aborting) = Default::default();
         Self {
             cluster,
@@ -52,7 +68,7 @@ impl Reader {
 
     /// Where the next batch begins, if there is one.
     pub async fn peek(&mut self) -> Outcome<Option<Offset>> {
-        let give_up = Instant::now() + self.cluster.client.config().patience;
+        let give_up = Instant::now() + self.cluster.patience();
         while self.unread.is_empty() && self.cursor.offset < self.end {
             let limits = Limits { bytes: BYTES, wait: WAIT, only_committed: self.only_committed };
             let trouble = match self.cluster.read(slice::from_ref(&self.cursor), limits).await.remove(0) {

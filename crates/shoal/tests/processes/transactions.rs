@@ -51,6 +51,58 @@ fn kafka_streams_bills_each_trip_once() {
 }
 
 #[test]
+fn a_backup_has_each_transaction_whole_with_its_offsets_or_not_at_all() {
+    let (mut billing, store) = (Billing::start(franz_loop), Folder::new());
+    let store = store.join("backups").display().to_string();
+    billing.cluster.shell("seq 200000 | shoal produce trips");
+    billing.await_billed(1);
+    for round in 0..4 {
+        let mut backup = shoal(&format!("backup --to {store} --bootstrap {}", billing.cluster.bootstrap()));
+        let mut backup = billing.cluster.folder.start(&format!("backup-{round}"), &mut backup);
+        if round == 2 {
+            billing.cluster.kill(&[0]);
+        }
+        assert!(!backup.succeeds().contains("in part"));
+    }
+    drop(billing);
+    for backup in 1..=4 {
+        let restored = Cluster::of(1);
+        restored.shell(&format!("shoal restore --from {store} --backup {backup} --copies 1"));
+        // This comes behind whatever transaction was open.
+        restored.shell("for p in 0 1 2; do echo end | shoal produce invoices -p $p; done");
+        let invoices =
+            || Vec::from_iter(records(&restored, "invoices").into_iter().filter_map(|it| it.value));
+        eventually("the aborts", || invoices().iter().filter(|it| *it == "end").count() == 3);
+        let billed = restored.committed(GROUP, "trips").unwrap();
+        assert!(billed < 200_000, "the load did not outlast the backup");
+        assert_eq!(invoices().len() as i64 - 3, billed, "in backup {backup}");
+    }
+}
+
+#[test]
+fn a_standby_has_no_offset_without_its_output() {
+    let (mut billing, standby) = (Billing::start(franz_loop), Cluster::of(1));
+    let mirror = format!(
+        "mirror --copies 1 --from {} --bootstrap {}",
+        billing.cluster.bootstrap(),
+        standby.bootstrap()
+    );
+    // The invoices are behind a backlog, which takes the mirror a minute.
+    billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
+    standby.shell("shoal quota set --for-client shoal --produce 100KB");
+    let _mirror = standby.folder.start("mirror", &mut shoal(&mirror));
+    billing.amid_a_round(|_| {});
+    billing.cluster.shell("shoal group seek stopped trips 0");
+    eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
+    drop(billing);
+    standby.shell("shoal mirror promote --force --yes");
+    let invoices =
+        records(&standby, "invoices").iter().filter(|it| it.key.starts_with("invoice-")).count() as i64;
+    assert!(invoices < TRIPS, "the mirror was not behind");
+    assert!(standby.committed(GROUP, "trips") <= Some(invoices));
+}
+
+#[test]
 fn an_operator_finds_what_holds_readers_up_and_aborts_it() {
     let mut cluster = Cluster::of(3);
     cluster.create_topic("invoices", 1);

@@ -96,6 +96,7 @@ impl Billing {
         }
         let first = applications[0].clone();
         others.extend(dice.chance(0.6).then(|| sim.spawn(async move |sim| reassign(&sim, &first).await)));
+        others.extend(dice.chance(0.4).then(|| sim.spawn(pause_commits)));
         sim.sleep(dice.up_to(secs(2))).await;
         Self { sim: sim.clone(), applications, outputs, others }
     }
@@ -187,6 +188,20 @@ async fn read_to_the_end(sim: &Sim, partition: &TopicPartition) -> i64 {
             return end;
         }
         reader.poll().await;
+    }
+}
+
+/// Backups come and go, and some die before they have let the commits go on.
+async fn pause_commits(sim: Sim) {
+    let dice = &mut sim.dice();
+    loop {
+        sim.sleep(dice.span(ms(500), secs(5))).await;
+        let broker = sim.any_broker();
+        sim.pause_commits(broker, dice.scale(50, 6000) as u32).await;
+        if dice.chance(0.8) {
+            sim.sleep(dice.up_to(ms(500))).await;
+            sim.pause_commits(broker, 0).await;
+        }
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Date, Offset, PartitionId};
 use shoal_metadata::ReplicaState;
 
-use super::objects::TIME_FOR_THE_STORE;
 use crate::promise::broken;
 use crate::world::World;
 use crate::{Sim, TopicPartition, ms, secs};
@@ -13,7 +12,7 @@ use crate::{Sim, TopicPartition, ms, secs};
 /// Retention that is longer than this is not waited for.
 const SHORT_RETENTION: Duration = secs(10);
 /// On top of the retention: for a sweep, for the followers' answers, and for a date that has to be agreed anew.
-const TIME_TO_EXPIRE: Duration = secs(10);
+pub(super) const TIME_TO_EXPIRE: Duration = secs(10);
 
 impl World {
     /// No replica starts later than was allowed, even one that nobody reads from. And once every in-sync replica has
@@ -128,9 +127,8 @@ impl Sim {
                 };
                 let is_tiered =
                     self.image().topic_named(&partition.topic).is_some_and(|it| it.config.tiering.is_enabled);
-                if self.now()
-                    > since + retention + if is_tiered { TIME_FOR_THE_STORE } else { TIME_TO_EXPIRE }
-                {
+                let slack = if is_tiered { self.world().time_for_tiers(since) } else { TIME_TO_EXPIRE };
+                if self.now() > since + retention + slack {
                     broken!(
                         Deletion,
                         "broker {broker} keeps records of {partition} long after {retention:?}"

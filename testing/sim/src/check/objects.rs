@@ -5,12 +5,13 @@ use std::time::Duration;
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use uuid::Uuid;
 
+use super::deletion::TIME_TO_EXPIRE;
 use crate::promise::broken;
 use crate::world::World;
 use crate::{Sim, TopicPartition, secs};
 
-/// On top of a retention: for the longest pause after the store has failed, a job that it has delayed, and a listing.
-pub const TIME_FOR_THE_STORE: Duration = secs(45);
+/// After a job has met trouble: for the time by which that job was delayed, the longest pause, and a listing.
+const TIME_FOR_THE_STORE: Duration = secs(45);
 
 /// What a key says of its object.
 pub struct Key {
@@ -29,6 +30,12 @@ impl Key {
 }
 
 impl World {
+    /// What a tiered topic gets on top of its retention, from this time on. It is more than any other's only after trouble.
+    pub(super) fn time_for_tiers(&self, since: Duration) -> Duration {
+        let left = self.bucket.last_trouble.map(|at| (at + TIME_FOR_THE_STORE).saturating_sub(since));
+        left.unwrap_or_default().clamp(TIME_TO_EXPIRE, TIME_FOR_THE_STORE)
+    }
+
     /// How far a replica with this start has deleted, and not only trimmed what the metadata says is uploaded.
     pub fn deleted_before(&self, id: PartitionId, local_start: Offset) -> Offset {
         let (checks, tier) = (&self.checks, self.checks.order.newest.tiers.get(id));
@@ -85,7 +92,7 @@ impl Sim {
             let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
             holders.into_iter().find(keeps).filter(|_| uploads && is_brief && is_dated_right)
         };
-        let limit = self.now() + secs(10) + TIME_FOR_THE_STORE;
+        let limit = self.now() + secs(10) + self.world().time_for_tiers(self.now());
         loop {
             let (tiers, may_have_lost) = (self.image().tiers, self.world().checks.may_have_lost);
             let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));

@@ -7,17 +7,25 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 };
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    EnvelopeRequest, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, ProduceRequest,
+    EnvelopeRequest, FetchRequest, ListOffsetsRequest, ListTransactionsRequest, OffsetForLeaderEpochRequest,
+    ProduceRequest,
 };
-use shoal_base::{Batch, LeaderEpoch, Offset};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_metadata::{MIRROR_TAG, MirrorChange};
-use shoal_status::Question;
+use shoal_status::{Question, Standstill};
 use tracing::info;
 
 use super::{Connection, TopicPartition, Trouble, outcome};
 use crate::{Sim, secs};
 
 impl Sim {
+    /// As a backup does.
+    pub async fn pause_commits(&self, broker: BrokerId, ms: u32) {
+        let tag = ms.to_be_bytes().to_vec().into();
+        let request = ListTransactionsRequest::default().with_unknown_tagged_field(Standstill::TAG, tag);
+        _ = self.connect(broker).call(&request, 0, secs(1)).await;
+    }
+
     /// Asks any broker, once.
     pub async fn change_mirror(&self, change: MirrorChange) -> Result<(), Trouble> {
         info!("* {change:?}");

@@ -38,6 +38,8 @@ pub(crate) struct Bucket {
     harmed: BTreeMap<String, Bytes>,
     /// Some object has been harmed, so an alarm about one is no false one.
     pub has_bad_objects: bool,
+    /// When a job last met anything but a sound store.
+    pub last_trouble: Option<Duration>,
 }
 
 pub(super) enum Step {
@@ -116,6 +118,10 @@ impl World {
     }
 
     fn take_step_later(&mut self, broker: BrokerId, start: u64, step: Step) {
+        let Bucket { weather, misled, harmed, .. } = &self.bucket;
+        if *weather != StoreWeather::default() || misled.contains(&broker) || !harmed.is_empty() {
+            self.bucket.last_trouble = Some(self.now);
+        }
         let longest = if let Step::LatePut(..) = step { secs(8) } else { ms(30) + self.bucket.weather.delay };
         let wait = ms(1) + self.dice.up_to(longest);
         self.after(wait, Event::ObjectStore(broker, start, Box::new(step)));
