@@ -83,6 +83,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [founding](founding.md): why founding a cluster is a command.
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
+- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and why a standby cannot.
 - [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.

@@ -28,8 +28,7 @@ was not named for 45 s, and that a folder with credentials was open to every use
 
 ## What it does not give
 
-Partitions end at different instants. A cut that keeps every transaction whole would need the coordinators' word on which markers belong together. Waiting
-for the transactions that are open at the start makes sure only that commits never point past output that the restore then aborts.
+Its partitions at first ended at different instants. [They no longer do](whole-transactions.md).
 
 The manifest is one JSON document, with about 100 bytes for each extent, and is held in memory. That is about 10 MB for a terabyte in large partitions, and 4 MB more for each
 backup of 40,000 busy partitions until retention takes its extents. These figures are reckoned, not measured. A restore reads each extent with a request of its own.

@@ -105,4 +105,6 @@ only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 t
 The test with Kafka failed once: under live writes `promote` said that a record was its key's last value only in the copy, and advised deleting the copy. The record lay about 100 offsets before the log's end, and
 that test has Kafka compact every 100 ms. A value that one side lacks is excused by a later record of its key, and the comparison read the later records once, up to an end that it had asked for before. By reading the code,
 compaction can remove that later record meanwhile, for one beyond that end. The comparison now reads on until the log did not grow during a reading, for 20 readings at most.
-The race was not reproduced, so this cause is inferred, and the change has no test of its own.
+
+`mirror/src/verify/tests.rs` writes, copies and compacts between any two calls of a comparison. With one reading its seed 21 gives that very message. It also found a second cause, at seed 139:
+a tombstone can come and go on both sides while the comparison runs. A difference now counts only if its record is still there afterwards.

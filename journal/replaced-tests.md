@@ -982,6 +982,13 @@ An independent check gave these verdicts, by reading.
 | The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. Nobody else has checked that. |
 | Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
 
+Two of these were then made stricter. No product code changed for that.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The seeds' audits of expiry and of trimming | The 45 s now count from the last job that met a troubled store. Otherwise a tiered topic has the 10 s of any other. | Not yet checked apart. |
+| The model of tiers | Each exception is now of single offsets, where it was of the whole state. A lost object excuses only its own. After a rollback and a loss, the store must have a sound object with that very record, which does not fit the log. A garbled upload excuses only offsets that it holds and that had been deleted. The start may never pass what was not deleted. | Not yet checked apart. |
+
 ## Librdkafka's loop restarts after its own hang
 
 `librdkafka_bills_each_trip_once` hung in about one run of eight, [in the client](bugs/librdkafka-hangs-after-a-blackout.md#after-one-brokers-crash). Its program now starts again if sending offsets has taken 15 s.

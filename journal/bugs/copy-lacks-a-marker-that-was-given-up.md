@@ -12,6 +12,9 @@ A first guess was that every fetch gets the placeholder. A test showed that Fetc
 
 Compaction dropped placeholders, and left a gap like any other. It now keeps them in a partition that has a skip: `the_placeholder_of_records_that_were_given_up_stays`.
 
-**What it costs.** The copy also stops if the marker comes after the skip and is sound. Once the source has deleted the records, a mirror raises its start only after its next write, as when retention overtakes it. Until then the copy still has the open transaction's records, and a later marker may end it.
+Once the source had deleted the records, a mirror at first raised its start only after its next write, so a later marker could still end the transaction. And if its producer never wrote again, it held readers up for good.
+Both also happened when retention overtook a mirror. The mirror now first deletes all that the copy has, and then puts an abort marker for each open transaction into the gap. The case of this name shows it on real processes.
+
+**What it costs.** The copy also stops if the marker comes after the skip and is sound. A gap may have fewer offsets than the copy has open transactions. The others then hold readers up until their producers' next markers, or the promotion.
 
 **What was not built.** The source could serve a marker in the place of the lost one. But it keeps nothing of commits, and a gap of one offset has room for one batch.

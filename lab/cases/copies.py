@@ -7,10 +7,12 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 from disks import push_out_of_memory, read_until
 from doors import do
+from promises import status
 from rig import FAULT, Cluster, case, host
 from shoal_rig.broker import join_list
 from shoal_rig.shell import until
@@ -147,13 +149,13 @@ def copy_lacks_a_marker_that_was_given_up(cluster):
     writers = [producer(cluster, name) for name in "ab"]
     [begin(writer, "aborted", "t") for writer in writers], [writer.abort_transaction(20) for writer in writers]
     time.sleep(1), begin(writers[0], "kept", "t"), writers[0].commit_transaction(20)
-    push_out_of_memory(cluster, "t"), cluster.stop(1)
-    for file in cluster.data(1).glob("logs/*.log") if FAULT else []:
+    push_out_of_memory(cluster, "t"), time.sleep(17), cluster.stop(1)  # after a checkpoint
+    for file in filter(Path.is_file, cluster.data(1).glob("logs/*")) if FAULT else []:
         with open(file, "r+b") as opened:
             for abort in re.finditer(b"\x08\0\0\0\0\x1c\0\0", opened.read()):
                 opened.seek(abort.end()), opened.write(b"=")
     cluster.start(1), cluster.healthy(10)
-    assert read_until(cluster, "t", 5, 60) >= 5, "the markers were not given up"
+    assert read_until(cluster, "t", 5, 60) >= 5 and status(cluster)["losses"]["open"] or not FAULT, "the markers were not given up"
     second, log = second_cluster(cluster), cluster.folder / "mirror.log"
     line = [cluster.shoal, "mirror", "--from", f"{host(1)}:9092", "--bootstrap", f"{host(7)}:9092"]
     subprocess.Popen(line, stdout=log.open("w"), stderr=subprocess.STDOUT)

@@ -4,7 +4,7 @@
 //! other has removed. There, every key must end with the same value on both. If the partition has transactions, it is read
 //! a second time, as by a consumer of committed records.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -167,9 +167,14 @@ impl<S: Side> Pass<S> {
         let latest = values
             .values()
             .filter_map(|value| Some((value[0].max(value[1])?, usize::from(value[1] > value[0]))));
-        Ok(latest.min().map(|(offset, side)| {
-            format!("the record at offset {offset} is its key's last value only in {}", SIDES[side])
-        }))
+        // Or a tombstone has come and gone on both sides, and the value with it.
+        for (offset, side) in BTreeSet::from_iter(latest) {
+            let mut reader = Reader::new(sides[side].clone(), key.clone(), offset..offset + 1, false);
+            if reader.peek().await?.is_some() && !prints(reader.take().as_ref(), &(offset..offset + 1))?.is_empty() {
+                return Ok(Some(format!("the record at offset {offset} is its key's last value only in {}", SIDES[side])));
+            }
+        }
+        Ok(None)
     }
 }
 

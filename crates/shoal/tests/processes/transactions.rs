@@ -92,7 +92,7 @@ fn a_standby_has_no_offset_without_its_output() {
     standby.shell("shoal quota set --for-client shoal --produce 100KB");
     let _mirror = standby.folder.start("mirror", &mut shoal(&mirror));
     billing.amid_a_round(|_| {});
-    billing.cluster.shell("shoal group seek stopped trips 0");
+    billing.cluster.shell("shoal group seek stopped trips 0 -p 0");
     eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
     drop(billing);
     standby.shell("shoal mirror promote --force --yes");
