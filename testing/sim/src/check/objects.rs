@@ -92,7 +92,8 @@ impl Sim {
             let uploads = config.tiering.is_enabled && !config.tiering.is_paused;
             holders.into_iter().find(keeps).filter(|_| uploads && is_brief && is_dated_right)
         };
-        let limit = self.now() + secs(10) + self.world().time_for_tiers(self.now());
+        let since = self.now();
+        let limit = since + secs(10) + self.world().time_for_tiers(since);
         loop {
             let (tiers, may_have_lost) = (self.image().tiers, self.world().checks.may_have_lost);
             let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
