@@ -86,13 +86,15 @@ pub struct Cursor {
     pub offset: Offset,
     /// The read fails in any other, unless this is -1.
     pub epoch: i32,
+    /// The source is known to reach this far.
+    pub end: Offset,
     /// As the last read that gave any batch told it.
     pub density: Option<Density>,
 }
 
 impl Cursor {
     pub fn at(key: Key, offset: Offset) -> Self {
-        Self { key, offset, epoch: -1, density: None }
+        Self { key, offset, epoch: -1, end: offset, density: None }
     }
 }
 
@@ -101,7 +103,6 @@ impl Cursor {
 pub struct Density {
     /// The offsets from one range to the next.
     pub stride: Offset,
-    pub end: Offset,
 }
 
 #[derive(Clone, Copy)]
@@ -170,9 +171,9 @@ fn is_dense(batch: BatchHeader<'_>) -> bool {
     Offset::from(batch.record_count()) == batch.end_offset() - batch.base_offset()
 }
 
-/// Whole batches with the right checksums, side by side and in order.
+/// Whole batches with the right checksums, side by side and in order, and the offset at which they end.
 #[derive(Clone, Default)]
-pub struct Batches(Bytes);
+pub struct Batches(Bytes, Offset);
 
 impl Batches {
     /// Kafka may end a response within a batch, which is left out.
@@ -192,12 +193,13 @@ impl Batches {
             }
             return Err(error.to_string());
         }
-        Ok(Self(bytes.slice(..bytes.len() - rest.len())))
+        Ok(Self(bytes.slice(..bytes.len() - rest.len()), end))
     }
 
     /// Each part must begin no earlier than the last one ends.
     pub fn concat(parts: &[Self]) -> Self {
-        Self(Vec::from_iter(parts.iter().map(|part| &part.0[..])).concat().into())
+        let end = parts.iter().filter_map(Self::end).next_back().unwrap_or_default();
+        Self(Vec::from_iter(parts.iter().map(|part| &part.0[..])).concat().into(), end)
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -218,7 +220,7 @@ impl Batches {
     }
 
     pub fn end(&self) -> Option<Offset> {
-        self.headers().last().map(BatchHeader::end_offset)
+        (!self.is_empty()).then_some(self.1)
     }
 
     /// Whether some offset from this one to the end has no record.
@@ -229,8 +231,9 @@ impl Batches {
 
     /// Takes batches off the front for as long as they are wanted.
     pub fn take_while(&mut self, mut is_wanted: impl FnMut(BatchHeader<'_>) -> bool) -> Self {
-        let size = self.headers().take_while(|&it| is_wanted(it)).map(BatchHeader::size).sum();
-        Self(self.0.split_to(size))
+        let wanted = self.headers().take_while(|&it| is_wanted(it));
+        let (size, end) = wanted.fold((0, 0), |(size, _), it| (size + it.size(), it.end_offset()));
+        Self(self.0.split_to(size), end)
     }
 
     pub fn pop_front(&mut self) -> Option<Batch> {
@@ -241,6 +244,6 @@ impl Batches {
 
 impl From<Batch> for Batches {
     fn from(batch: Batch) -> Self {
-        Self(batch.bytes().clone())
+        Self(batch.bytes().clone(), batch.header().end_offset())
     }
 }

@@ -74,9 +74,11 @@ impl Mirror {
     }
 
     pub(crate) async fn first_look(&mut self) -> Result<(Catalog, Plan)> {
-        let (catalog, mut plan) = self.look().await?;
+        let source = self.source.clone();
+        let (looked, quotas) = tokio::join!(self.look(), source.quotas());
+        let (catalog, mut plan) = looked?;
         self.planner.options.selection.check_names("the source", catalog.topics.keys())?;
-        let quotas = match self.source.quotas().await.map(|quotas| quotas.len()) {
+        let quotas = match quotas.map(|quotas| quotas.len()) {
             Ok(0) => None,
             Ok(quotas) => Some(format!("{}: not copied; see `shoal quota set`", count(quotas, "quota"))),
             Err(error) => {
@@ -89,10 +91,10 @@ impl Mirror {
 
     /// Copies what the source has now, and ends.
     pub async fn copy_once(&mut self, mut report: impl FnMut(News)) -> Result<()> {
-        let (catalog, plan) = self.first_look().await?;
+        let source = self.source.clone();
+        let ((catalog, plan), groups) = tokio::try_join!(self.first_look(), source.groups())?;
         report(News::Preview(plan.preview.clone()));
         let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
-        let groups = self.source.groups().await?;
         self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         let lacking = commits::lacking(&groups, &self.target.groups().await?, &without_ends(&keys));
         self.target

@@ -1,4 +1,4 @@
-//! Reads one partition over several connections at once.
+//! Reads a backlog over many connections at once, even that of one partition.
 //!
 //! A broker answers one fetch of a connection at a time, and Kafka sends 100 KB for each round trip unless it is tuned. Over a
 //! long link that is a few MB a second for a partition, however wide the link is. But a fetch may begin anywhere, so the
@@ -13,7 +13,7 @@ use shoal_base::Offset;
 use super::Cluster;
 use crate::ends::{Batches, Cursor, Density, Fetched, Limits, Outcome};
 
-pub const RANGE_BYTES: usize = 512 << 10;
+const RANGE_BYTES: usize = 512 << 10;
 /// A connection that gives more bytes a second needs no help, which costs what the ranges overlap.
 const FAST: f64 = 32e6;
 /// A source that is nearer, and slow all the same, is busy.
@@ -27,37 +27,55 @@ impl Density {
         if response_bytes < RANGE_BYTES / 2 || response_bytes as f64 > FAST * took.as_secs_f64() {
             return None;
         }
-        let Fetched { batches, bounds, .. } = fetched;
+        let batches = &fetched.batches;
         let offsets = batches.end()? - batches.headers().next()?.base_offset();
         let largest =
             batches.headers().map(|it| it.size()).max().filter(|&largest| 8 * largest <= RANGE_BYTES)?;
         // A range begins within a batch, and ends within another.
         let stride = STRIDE * (RANGE_BYTES - largest) as f64 * offsets as f64 / batches.bytes().len() as f64;
-        Some(Self { stride: stride as Offset, end: bounds.end })
+        Some(Self { stride: stride as Offset })
     }
 }
 
 impl Cluster {
-    /// Where the ranges begin, if there are at least two.
-    pub(super) fn plan_ranges(&self, cursor: &Cursor, limits: Limits) -> Option<Vec<Cursor>> {
-        // A response tells only of the transactions that were aborted within it.
-        let Density { stride, end } = cursor
-            .density
-            .filter(|_| !limits.only_committed && self.round_trip_us.load(Relaxed) >= FAR_US)?;
-        let offsets = (cursor.offset..end).step_by(stride.max(1) as usize).take(limits.bytes / RANGE_BYTES);
-        Some(Vec::from_iter(offsets.map(|offset| Cursor { offset, ..cursor.clone() })))
-            .filter(|ranges| ranges.len() > 1)
+    pub(super) fn is_far(&self) -> bool {
+        self.round_trip_us.load(Relaxed) >= FAR_US
     }
 
-    pub(super) async fn read_ranges(&self, ranges: &[Cursor], limits: Limits) -> Outcome<Fetched> {
-        let read = join_all(ranges.chunks(1).map(|range| self.fetch(range, limits))).await;
-        join(ranges.iter().map(|range| range.offset).zip(read.into_iter().flatten()))
+    /// The partitions with the largest backlogs get connections in proportion to those, and the others share the rest.
+    pub(super) async fn read_apart(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
+        let (connections, backlog) =
+            (limits.bytes / RANGE_BYTES, |at: usize| (cursors[at].end - cursors[at].offset).max(0) as f64);
+        let total: f64 = (0..cursors.len()).map(backlog).sum();
+        let share = |at| (connections as f64 * backlog(at) / total).round() as usize;
+        let (apart, together): (Vec<_>, Vec<_>) = (0..cursors.len()).partition(|&at| share(at) > 0);
+        let at_once = |bytes| Limits { bytes, wait: Duration::ZERO, ..limits };
+        let read_one = async |&at: &usize| {
+            let cursor = &cursors[at];
+            let Some(Density { stride }) = cursor.density else {
+                return self.fetch(&cursors[at..=at], at_once(share(at) * RANGE_BYTES)).await.remove(0);
+            };
+            let offsets = (cursor.offset..cursor.end).step_by(stride.max(1) as usize).take(share(at));
+            let ranges = Vec::from_iter(offsets.map(|offset| Cursor { offset, ..cursor.clone() }));
+            let read = join_all(ranges.chunks(1).map(|range| self.fetch(range, at_once(RANGE_BYTES)))).await;
+            join(ranges.iter().map(|range| range.offset).zip(read.into_iter().flatten()))
+        };
+        let others = Vec::from_iter(together.iter().map(|&at| cursors[at].clone()));
+        let left = connections.saturating_sub(apart.iter().map(|&at| share(at)).sum()).max(1);
+        let groups = others.chunks(others.len().div_ceil(left).max(1));
+        let groups = groups.map(|group| self.fetch(group, at_once(RANGE_BYTES.min(limits.bytes))));
+        let (read, groups) = tokio::join!(join_all(apart.iter().map(read_one)), join_all(groups));
+        let mut all = Vec::from_iter(
+            apart.iter().chain(&together).zip(read.into_iter().chain(groups.into_iter().flatten())),
+        );
+        all.sort_by_key(|&(at, _)| at);
+        all.into_iter().map(|(_, fetched)| fetched).collect()
     }
 }
 
 /// Each comes with the offset that it was read from, and so has every record from there to its end.
 fn join(mut ranges: impl Iterator<Item = (Offset, Outcome<Fetched>)>) -> Outcome<Fetched> {
-    let (from, first) = ranges.next().expect("there are several");
+    let (from, first) = ranges.next().expect("there is a backlog");
     let mut joined = first?;
     let (mut end, mut parts) = (joined.batches.end().unwrap_or(from), vec![joined.batches.clone()]);
     for (from, range) in ranges {

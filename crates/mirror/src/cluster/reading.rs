@@ -11,7 +11,6 @@ use shoal_client::{BrokerId, Edge, check};
 use shoal_metadata::MIRROR_TAG;
 use tokio::time::{Instant, sleep};
 
-use super::ranges::RANGE_BYTES;
 use super::{Answer, Asked, Cluster, by_topic};
 use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Outcome, Source};
 
@@ -33,14 +32,11 @@ impl Source for Cluster {
     }
 
     async fn read(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
-        let ranged =
-            cursors.iter().enumerate().find_map(|(at, cursor)| Some((at, self.plan_ranges(cursor, limits)?)));
-        let Some((at, ranges)) = ranged else { return self.fetch(cursors, limits).await };
-        let others = [&cursors[..at], &cursors[at + 1..]].concat();
-        let limits = Limits { bytes: RANGE_BYTES, wait: Duration::ZERO, ..limits };
-        let (ranged, mut all) = tokio::join!(self.read_ranges(&ranges, limits), self.fetch(&others, limits));
-        all.insert(at, ranged);
-        all
+        // A response tells only of the transactions that were aborted within it.
+        match self.is_far() && !limits.only_committed && cursors.iter().any(|it| it.offset < it.end) {
+            true => self.read_apart(cursors, limits).await,
+            false => self.fetch(cursors, limits).await,
+        }
     }
 }
 

@@ -116,6 +116,7 @@ pub(super) async fn run(
             key: track.partition.key.clone(),
             offset: track.read_at,
             epoch: track.epoch,
+            end: track.partition.state().source.end,
             density: track.density,
         });
         bytes =

@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use serde::Serialize;
 use shoal_base::{LeaderEpoch, NewBatch, Offset};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -63,6 +64,7 @@ struct Board {
     bytes: AtomicU64,
     /// Those whose rounds are full.
     busy_lanes: AtomicUsize,
+    new_goals: Notify,
 }
 
 struct Partition {
@@ -146,6 +148,7 @@ impl Flow {
             partitions.insert(key, partition);
         }
         before.values().for_each(|partition| partition.state().is_unwanted = true);
+        self.board.new_goals.notify_one();
     }
 
     pub fn progress(&self) -> Progress {
@@ -222,6 +225,7 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
         }
         tokio::select! {
             () = sleep(TICK) => {}
+            () = board.new_goals.notified() => {}
             Some(ended) = tasks.join_next() => ended.expect("no task panics"),
             Some(attached) = attaching.join_next() => {
                 for (server, track) in attached.expect("no task panics") {

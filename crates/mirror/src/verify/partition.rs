@@ -170,8 +170,13 @@ impl<S: Side> Pass<S> {
         // Or a tombstone has come and gone on both sides, and the value with it.
         for (offset, side) in BTreeSet::from_iter(latest) {
             let mut reader = Reader::new(sides[side].clone(), key.clone(), offset..offset + 1, false);
-            if reader.peek().await?.is_some() && !prints(reader.take().as_ref(), &(offset..offset + 1))?.is_empty() {
-                return Ok(Some(format!("the record at offset {offset} is its key's last value only in {}", SIDES[side])));
+            if reader.peek().await?.is_some()
+                && !prints(reader.take().as_ref(), &(offset..offset + 1))?.is_empty()
+            {
+                return Ok(Some(format!(
+                    "the record at offset {offset} is its key's last value only in {}",
+                    SIDES[side]
+                )));
             }
         }
         Ok(None)

@@ -56,7 +56,7 @@ impl<S: Side> Reader<S> {
         let (unread, aborted, aborting) = Default::default();
         Self {
             cluster,
-            cursor: Cursor::at(key, start),
+            cursor: Cursor { end, ..Cursor::at(key, start) },
             only_committed,
             end,
             unread,
