@@ -78,7 +78,10 @@ impl Bucket {
         while !(self.lists_in_order && entries.len() == most)
             && let Some(found) = wait(0, listing.try_next())?
         {
-            entries.push(Entry { key: found.location.into(), bytes: found.size });
+            // Some compatible servers always list from the beginning.
+            if found.location > after {
+                entries.push(Entry { key: found.location.into(), bytes: found.size });
+            }
         }
         if self.lists_in_order && !entries.is_sorted() {
             return Err(io::Error::other("the store does not list its keys in order"));
