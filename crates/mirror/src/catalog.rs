@@ -129,6 +129,12 @@ impl Selection {
             && !self.excluded.iter().any(names_it)
     }
 
+    /// One that is mistyped lets a topic be copied that was to stay out. It is no error, since the topic may come later.
+    pub(crate) fn idle_exclusions(&self, topics: &[&str]) -> impl Iterator<Item = String> {
+        let idle = self.excluded.iter().filter(|name| !topics.iter().any(|it| matches(name, it)));
+        idle.map(|name| format!("--exclude {name:?} names no topic, and so leaves none out"))
+    }
+
     /// A name that is mistyped must not pass for a topic that was copied.
     pub(crate) fn check_names<'a>(
         &self,

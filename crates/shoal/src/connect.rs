@@ -19,15 +19,19 @@ const PASSWORD: &str = "SHOAL_PASSWORD";
 const PATIENCE: Duration = Duration::from_secs(15);
 
 /// For the items of a list that was typed with spaces after its commas.
-pub fn trimmed(text: &str) -> Result<String, std::convert::Infallible> {
-    Ok(text.trim().to_owned())
+pub fn address(text: &str) -> Result<String, &'static str> {
+    let (text, is_port) = (text.trim(), |(_, port): (_, &str)| port.parse::<u16>().is_ok());
+    match text.is_empty() || !text.contains('/') && text.rsplit_once(':').is_some_and(is_port) {
+        true => Ok(text.to_owned()),
+        false => Err("give only a host and a port, as in broker-0:9092"),
+    }
 }
 
 #[derive(clap::Args)]
 pub struct Connect {
     /// Any brokers of the cluster
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_BOOTSTRAP")]
-    #[arg(alias = "bootstrap-server", value_parser = trimmed)]
+    #[arg(alias = "bootstrap-server", value_parser = address)]
     #[arg(value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
     bootstrap: Vec<String>,
     // Gains an encrypted connection to a broker that has proved its name; no gain was measured. It is off

@@ -49,6 +49,16 @@ impl Cluster {
         })
     }
 
+    /// A sentence for each exclusion that fits no topic here.
+    pub async fn idle_exclusions(&self, selection: &Selection) -> Result<Vec<String>> {
+        if selection.excluded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let topics = self.needed("list the topics", self.client.metadata(None).await)?.topics;
+        let names = Vec::from_iter(topics.iter().filter_map(|it| Some(it.name.as_ref()?.as_str())));
+        Ok(selection.idle_exclusions(&names).collect())
+    }
+
     async fn add_configs(
         &self,
         names: &[String],

@@ -47,9 +47,10 @@ async fn refusals(target: &Cluster, mut configs: Given) -> Result<Given> {
     while !configs.is_empty()
         && let Some(objection) = target.objection_to(&configs).await?
     {
-        let named = configs.keys().filter_map(|config| Some((objection.find(config)?, config)));
-        let (_, config) = named.min_by_key(|&(at, config)| (at, !config.len())).context(objection.clone())?;
-        let config = config.clone();
+        // One config's name may be a part of another's.
+        let words = objection.split(|it: char| !it.is_alphanumeric() && !"._-".contains(it));
+        let named = words.map(|word| word.trim_end_matches('.')).find(|&word| configs.contains_key(word));
+        let config = named.context(objection.clone())?.to_owned();
         configs.remove(&config);
         refusals.insert(config, objection);
     }

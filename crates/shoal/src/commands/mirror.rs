@@ -71,7 +71,7 @@ enum Action {
 struct Source {
     /// Any brokers of the cluster to copy, which is Kafka 3.0 or later, or Shoal
     #[arg(long, global = true, env = "SHOAL_FROM", value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = crate::connect::trimmed)]
+    #[arg(value_parser = connect::address)]
     from: Vec<String>,
     // These gain what --tls and the flags after it do, and are off for the same reasons. Give those that the source needs.
     /// Use TLS, trusting the system's authorities
@@ -128,7 +128,11 @@ impl Source {
 pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) -> Result<()> {
     connect.run_in_parallel(async |client| {
         let (target, options) = (Cluster::target(client.config().clone()), scope.options(copies.copies));
-        let mirror = async || anyhow::Ok(Mirror::new(from.open().await?, target.clone(), options.clone()));
+        let mirror = async || {
+            let source = from.open().await?;
+            source.idle_exclusions(&options.selection).await?.iter().for_each(|words| eprintln!("warning: {words}"));
+            anyhow::Ok(Mirror::new(source, target.clone(), options.clone()))
+        };
         match action {
             None => {
                 let (mut mirror, mut meter) = (mirror().await?, Meter::new(format));
@@ -155,7 +159,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             Some(Action::Promote { wait, force, yes }) => {
                 let promoted = if force {
                     if !yes {
-                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
+                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted, and the last ones may be here in part.");
                         print::confirm("promote")?;
                     }
                     promote_by_force(&target, &options.selection).await?

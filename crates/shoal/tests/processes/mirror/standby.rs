@@ -97,6 +97,7 @@ fn a_mistake_is_named_and_changes_nothing() {
         ("SHOAL_FROM_PASSWORD=wrong shoal mirror", "cannot reach the source"),
         ("unset SHOAL_FROM\nshoal mirror", "--from HOST:PORT"),
         ("unset SHOAL_FROM_USER\nshoal mirror --from $SHOAL_BOOTSTRAP", "name the same cluster"),
+        ("shoal mirror --from PLAINTEXT://$SHOAL_FROM", "only a host and a port"),
         ("shoal mirror --topics Trips", "has no topic \"Trips\""),
         ("shoal mirror --topics 'tri.*'", "a dot is only a dot"),
         ("shoal mirror --exclude fares", "lets everybody do everything"),
@@ -110,6 +111,7 @@ fn a_mistake_is_named_and_changes_nothing() {
     }
     assert!(!standby.run("shoal topic list").contains("trips"));
 
+    standby.refuses("shoal mirror check --without-access --exclude fare", "\"fare\" names no topic");
     standby.says("shoal mirror --without-access --topics ' trips, t*' --once", "caught up");
     main.run("shoal topic delete trips --yes\nshoal topic create trips\necho new | shoal produce trips");
     standby.refuses("shoal mirror --without-access --topics trips --once", "the copy of an earlier topic");
@@ -167,6 +169,10 @@ fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
     main.run("for first in 0 1000 2000; do seq $first $((first + 999)) | shoal produce trips; done");
     delete_before(1500);
     await_trimmed(&first, 3000);
+    // A cluster without a store refuses the local retention, and must take the topic's own.
+    main.run("shoal topic set trips retention.ms=30d");
+    let copy = format!("shoal mirror --once --from {} > /dev/null && shoal topic settings trips", first.bootstrap());
+    has(&Cluster::of(1).shell(&copy), "2592000000");
     let mut mirror = standby.start("shoal mirror");
     await_trimmed(&second, 3000);
     // The copy's last batch is in the store by now.
