@@ -70,6 +70,14 @@ Eleven planted bugs were each seen to be caught. Three marks that few seeds reac
   The backlog is uploaded as fast as 16 jobs can. The next things to try are a low priority for those threads, as the parsers have, and the pace that catching up follows.
 - A replacement took 90 ms longer with a hundred times as much kept. The smaller topic had never been trimmed, so its new copies needed no restart. We did not check that this is the cause.
 
+## Azure and GCS
+
+Each got a tiered topic of four objects, a read of those, two backups of which one was pruned, the topic's deletion and a restore. All ran on loopback, by hand.
+
+- **Azurite 3.37** passed as it is, with `AZURE_STORAGE_ENDPOINT` and `AZURE_ALLOW_HTTP`.
+- **fake-gcs-server 1.56** takes no plain PUT of the XML API, and sends no ETag. A relay of ten lines made up for both, so this shows less, and nothing of logging in. It also ignores `start-after`, and every upload after a
+  partition's first then failed its check. A listing now passes over keys that were not asked for, and all passed.
+
 ## Not built
 
 A scrub of old objects; reads of the store by followers; rewriting an object that DeleteRecords has cut; attaching the objects of a topic that the metadata has forgotten.
