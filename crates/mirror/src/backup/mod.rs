@@ -106,7 +106,12 @@ impl Store {
         };
         let catalog = source.catalog(&options.selection, options.with_access).await?;
         options.selection.check_names("the cluster", catalog.topics.keys())?;
-        source.idle_exclusions(&options.selection).await?.into_iter().map(News::Warning).for_each(&mut report);
+        source
+            .idle_exclusions(&options.selection)
+            .await?
+            .into_iter()
+            .map(News::Warning)
+            .for_each(&mut report);
         // The newest backup is the one that is restored, and the older ones are pruned.
         if last.as_ref().is_some_and(|last| last.catalog.cluster != catalog.cluster) {
             bail!("{self} has the backups of another cluster; give each cluster a folder of its own");
@@ -217,7 +222,10 @@ impl Store {
             // An earlier attempt may have made those that are left out now.
             let mirrors = target.mirrors().await?;
             let is_restored = |name: &str| {
-                mirrors.get(name).zip(catalog.topics.get(name)).is_some_and(|(copy, topic)| copy.mirror.source == catalog.source_of(topic))
+                mirrors
+                    .get(name)
+                    .zip(catalog.topics.get(name))
+                    .is_some_and(|(copy, topic)| copy.mirror.source == catalog.source_of(topic))
             };
             let other = present.keys().find(|name| !is_restored(name));
             ensure!(

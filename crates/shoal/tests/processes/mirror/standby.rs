@@ -171,7 +171,8 @@ fn a_tiered_topic_is_copied_out_of_one_store_and_into_another() {
     await_trimmed(&first, 3000);
     // A cluster without a store refuses the local retention, and must take the topic's own.
     main.run("shoal topic set trips retention.ms=30d");
-    let copy = format!("shoal mirror --once --from {} > /dev/null && shoal topic settings trips", first.bootstrap());
+    let copy =
+        format!("shoal mirror --once --from {} > /dev/null && shoal topic settings trips", first.bootstrap());
     has(&Cluster::of(1).shell(&copy), "2592000000");
     let mut mirror = standby.start("shoal mirror");
     await_trimmed(&second, 3000);
