@@ -156,7 +156,9 @@ def copy_lacks_a_marker_that_was_given_up(cluster):
             for abort in re.finditer(b"\x08\0\0\0\0\x1c\0\0", opened.read()):
                 opened.seek(abort.end()), opened.write(b"=")
     cluster.start(1), cluster.healthy(10)
-    assert read_until(cluster, "t", 5, 60) >= 5 and status(cluster)["losses"]["open"] or not FAULT, "the markers were not given up"
+    assert read_until(cluster, "t", 5, 60) >= 5 and status(cluster)["losses"]["open"] or not FAULT, (
+        "the markers were not given up"
+    )
     second, log = second_cluster(cluster), cluster.folder / "mirror.log"
     line = [cluster.shoal, "mirror", "--from", f"{host(1)}:9092", "--bootstrap", f"{host(7)}:9092"]
     subprocess.Popen(line, stdout=log.open("w"), stderr=subprocess.STDOUT)
