@@ -1,22 +1,25 @@
-"""A machine in one zone that runs a share of the stock Java clients, their proxy, and the idle connections."""
+"""A machine in one zone that runs a share of the clients, their proxy, and the idle connections."""
 
+import os
 import socket
 import subprocess
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from subprocess import PIPE
+from queue import SimpleQueue
+from subprocess import PIPE, STDOUT
 from typing import TextIO
 
 import probe
 import systems
 from broker_machine import is_upgraded
-from load import LoadMachine
+from load import LoadMachine, flags
 from networks import start_proxy
 from plan import RACKS
 from shoal_rig.shell import run, until
 from timetable import Table, Timetable
 
+BENCH_THREADS = 3
 # What the check keeps of each record, with room for its arrays to grow.
 HEAP_BYTES_A_RECORD = 64
 # The collector needs room for a few seconds of garbage.
@@ -27,6 +30,10 @@ class ZonedLoadMachine(LoadMachine):
     def __init__(self, plan: Timetable, args: Namespace) -> None:
         super().__init__(plan, args)
         self.idle: list[socket.socket] = []
+        self.readiness: SimpleQueue[bool] = SimpleQueue()
+        self.rack = f"rack{plan.zones[args.me]}"
+        self.javas = [stream for stream in plan.scenario["streams"] if stream["is_java"]]
+        self.benched = [stream for stream in plan.scenario["streams"] if not stream["is_java"]]
 
     def play(self) -> Table:
         with ExitStack() as stack:
@@ -48,12 +55,51 @@ class ZonedLoadMachine(LoadMachine):
             version = subprocess.check_output([self.args.system, "--version"], text=True).split()[-1]
             run(self.args.system, "raise-version", version, "--bootstrap", self.bootstrap)
 
+    def run_load(self, log: TextIO) -> list[Table] | None:
+        """Runs one Java process, and a `shoal bench` for each stream that has a topic here."""
+        with ThreadPoolExecutor(len(self.benched) + 1) as pool:
+            parts = [pool.submit(self.bench, it, log) for it in self.benched if self.share_of(it) < it["topics"]]
+            if sum(stream["topics"] for stream in self.javas) > self.share:
+                parts.append(pool.submit(self.java, log))
+            for part in parts:
+                part.add_done_callback(lambda _: self.readiness.put(False))
+            is_ready = False
+            try:
+                self.open_idle_connections()
+                is_ready = all(self.readiness.get() for _ in parts)
+            finally:
+                self.plan.fix(is_ready)
+            results = [part.result() for part in parts]
+        return results if all(results) else None
+
+    def share_of(self, stream: Table) -> int:
+        """The topics of all streams are dealt to the machines in one round."""
+        before = sum(it["topics"] for it in self.benched[: self.benched.index(stream)])
+        return (self.share - before) % len(self.args.loads)
+
+    def await_opening(self, is_ready: bool) -> int:
+        self.readiness.put(is_ready)
+        self.plan.is_fixed.wait()
+        return self.plan.opens
+
+    def run_bench(self, command: list[str], stream: Table, options: Table, log: TextIO) -> None:
+        scenario = self.plan.scenario
+        options |= dict(share=f"{self.share_of(stream)}/{len(self.args.loads)}", readers=scenario["readers"])
+        options |= dict(rack=self.rack, threads=min(len(os.sched_getaffinity(0)), BENCH_THREADS))
+        options |= {"request-timeout-ms": 30_000} if scenario["stock_clients"] else {}
+        options |= {"replay": f"{it['at_s']}-{it['at_s'] + it['for_s']}" for it in scenario["replays"]}
+        command += [*flags(options), "--ask-when"]
+        with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as bench:
+            assert bench.stdout
+            said = [bench.stdout.readline() for _ in ("preparing", "ready")]
+            begins = self.await_opening(said[-1] == "ready\n") - scenario["warmup_s"]
+            print(stream["name"], "".join(said) + bench.communicate(f"{begins}\n")[0], file=log, flush=True)
+
     def run_java(self, workload: Table, log: TextIO) -> str:
         with subprocess.Popen(self.java_command(workload), stdin=PIPE, stdout=PIPE, stderr=log, text=True) as java:
-            self.open_idle_connections()
             assert java.stdout
-            self.plan.fix(is_ready="READY\n" in java.stdout)
-            return java.communicate(f"{self.plan.opens}\n")[0]
+            opens = self.await_opening("READY\n" in java.stdout)
+            return java.communicate(f"{opens}\n")[0]
 
     def java_command(self, workload: Table) -> list[str]:
         plan, scenario = self.plan, self.plan.scenario
@@ -61,14 +107,14 @@ class ZonedLoadMachine(LoadMachine):
             "security.protocol": "SSL",
             "ssl.truststore.type": "PEM",
             "ssl.truststore.location": str(plan.certificate),
-            "client.rack": f"rack{plan.zones[self.args.me]}",
+            "client.rack": self.rack,
         }
-        rate = sum(stream["rate"] for stream in scenario["streams"]) / len(self.args.loads)
+        rate = sum(stream["rate"] for stream in self.javas) / len(self.args.loads)
         heap = rate * (
             HEAP_BYTES_A_RECORD * (scenario["warmup_s"] + scenario["seconds"]) + HEAP_BYTES_A_RECORD_A_SECOND
         )
         entrances = {"proxy": ["127.0.0.1"], "floating": self.args.floating_ips[:RACKS], "fixed": plan.seeds}
-        workload = workload | {"ask_when": True, "access": access, "heap_gb": 1 + int(heap / 1e9)}
+        workload |= {"streams": self.javas, "ask_when": True, "access": access, "heap_gb": 1 + int(heap / 1e9)}
         return systems.load(workload, entrances[self.args.addresses])
 
     def open_idle_connections(self) -> None:

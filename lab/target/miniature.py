@@ -7,6 +7,7 @@ from pathlib import Path
 
 import systems
 from cluster import ROUTER
+from load import flags
 from plan import RACKS
 from shoal_rig.network import Router, Switch, ip, tunnel
 from shoal_rig.shell import pinned
@@ -68,10 +69,10 @@ class Miniature:
         hosts = [address(place) for place in range(len(self.names))]
         floating = [address(node, floating=True) for node in range(self.count)]
         systems.certify(self.args.data, ["127.0.0.1", *hosts, *floating])
-        flags = dict(brokers=",".join(hosts[: self.count]), loads=",".join(hosts[self.count :]), keys=self.args.data)
+        options = dict(brokers=",".join(hosts[: self.count]), loads=",".join(hosts[self.count :]), keys=self.args.data)
         if self.args.addresses == "floating":
-            flags |= {"floating-ips": ",".join(floating), "floating-ip-hook": systems.HERE / "floating-ip-hook"}
-        command = command + [f"--{name}={value}" for name, value in flags.items()]
+            options |= {"floating-ips": ",".join(floating), "floating-ip-hook": systems.HERE / "floating-ip-hook"}
+        command = command + flags(options)
         machines = [
             subprocess.Popen(["ip", "netns", "exec", name, *pinned(cores, [*command, f"--me={host}"])])
             for name, host, cores in zip(self.names, hosts, self.cores)

@@ -4,6 +4,8 @@ import threading
 import time
 import tomllib
 from argparse import Namespace
+from collections.abc import Iterator
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
@@ -31,17 +33,24 @@ def change(scenario: Table, text: str) -> None:
         table[key] = int(number)
 
 
+def parts_of_streams(scenario: Table, fraction: Fraction) -> Iterator[Table]:
+    """What Java runs of each stream, and what `shoal bench` does."""
+    for stream in scenario["streams"]:
+        javas = 100 if "transaction_ms" in stream else scenario["java_percent"] if stream.get("mixed") else 0
+        for is_java, percent in (True, javas), (False, 100 - javas):
+            share = fraction * percent / 100
+            counts = {key: max(round(stream[key] * share), 1) for key in ("topics", "producers")}
+            if (rate := float(stream["rate"] * share)) > 0:
+                yield dict(zipf=0, linger_ms=5) | stream | counts | dict(rate=rate, is_java=is_java)
+
+
 def scenario_of(args: Namespace, rows: list[str]) -> Table:
     scenario = whole_scenario()
     for text in args.change:
         change(scenario, text)
-    scenario["streams"] = [stream for stream in scenario["streams"] if stream["rate"]]
     for key in "broker_cores", "connections":
         scenario[key] = round(scenario[key] * args.fraction)
-    for stream in scenario["streams"]:
-        stream["rate"] = float(stream["rate"] * args.fraction)
-        for key in "topics", "producers":
-            stream[key] = max(round(stream[key] * args.fraction), 1)
+    scenario["streams"] = list(parts_of_streams(scenario, args.fraction))
 
     length = scenario["row_s"]
     scenario |= dict(fraction=str(args.fraction), changes=args.change, addresses=args.addresses, brokers_a_machine=1)

@@ -24,6 +24,12 @@ TROUBLES = {
 
 
 class ZonedRun(Run):
+    def shares_of(self, machine: Table) -> list[Table]:
+        """Only Java's part has commits."""
+        nothing = dict.fromkeys(("commits", "java"), [()] * len(self.seconds))
+        parts = [it | ({"java": it["waits"]} if "commits" in it else nothing) for it in machine["load"]]
+        return [{"host": machine["host"], "load": part} for part in parts]
+
     def summary(self) -> Table:
         scenario, loads = self.plan["scenario"], [share["load"] for share in self.shares]
         summary = super().summary() | {
@@ -65,7 +71,7 @@ class ZonedRun(Run):
 
         pairs = ["0-0", *self.plan["scenario"]["round_trip_ms"]]
         return super().period(seconds) | {
-            **{f"{kind}_ms": waits_ms(kind) for kind in ("waits", "reads", "commits")},
+            **{f"{kind}_ms": waits_ms(kind) for kind in ("waits", "java", "reads", "commits")},
             **{f"{side}_busy": spread(means("busy", self.side(side))) for side in ("broker", "load")},
             "crossed_mb_per_s": round(sum(means("crossed_bytes", self.machines)) / 1e6, 1),
             "connections": round(sum(means("connections", self.side("broker")))),
@@ -93,8 +99,8 @@ def troubles(run: Table) -> list[str]:
 
 def verdict(run: Table, name: str) -> str:
     row, period = run["scenario"]["rows"][name], run["periods"][name]
-    figures = zip(("p99", "p99.9", "longest"), period["waits_ms"], row["bounds"])
-    missed = [figure for figure, ms, bound in figures if ms is None or ms > bound]
+    figures = zip(("p99", "p99.9", "longest"), period["waits_ms"], period["java_ms"], row["bounds"])
+    missed = [figure for figure, ms, javas_ms, bound in figures if ms is None or max(ms, javas_ms or 0) > bound]
     missed += ["leaders"] if row.get("moves_no_leader") and period["leaders_moved"] else []
     return "not clean" if troubles(run) else f"misses {', '.join(missed)}" if missed else "holds"
 
@@ -110,6 +116,7 @@ def clients_saw(run: Table, name: str) -> dict[str, str]:
         "Row": row["title"],
         "Median": wait(it["p50_ms"]),
         "p99, p99.9, longest": waits(it["waits_ms"]),
+        "Of Java's alone": waits(it["java_ms"]),
         "Verdict": verdict(run, name),
         "Readers' p99, longest": waits(it["reads_ms"][::2]),
         "Commits' p99": wait(it["commits_ms"][0]),

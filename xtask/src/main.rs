@@ -126,14 +126,18 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     measure("lab/yardstick/capacity", &[&systems, arguments].concat())
 }
 
-/// Unless a run names another binary, its upgrade is from the last release.
+/// Unless a run names other binaries, its load is made by the working tree, and its upgrade is from the last release.
 fn target(arguments: &[String]) -> Result<ExitCode> {
+    let is_run = arguments.first().is_some_and(|verb| verb == "run");
+    let lacks = |flag| is_run && !arguments.iter().any(|it| it.starts_with(flag) || it == "--help");
     let mut arguments = arguments.to_vec();
-    if arguments.first().is_some_and(|verb| verb == "run")
-        && !arguments.iter().any(|it| it.starts_with("--old"))
-    {
+    if lacks("--bench") {
+        arguments.push(format!("--bench={}", root().join("target/release/shoal").display()));
+    }
+    if lacks("--old") {
         arguments.push(format!("--old={}", optimised_last_release()?));
     }
+    tools::install(&[tools::HAPROXY, tools::OPENSSL])?;
     measure("lab/target/target", &arguments)
 }
 

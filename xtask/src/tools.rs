@@ -20,6 +20,8 @@ const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
 const COMPILER: Tool = ("c++", "g++");
 const KCAT: Tool = ("kcat", "kcat");
+pub const HAPROXY: Tool = ("haproxy", "haproxy");
+pub const OPENSSL: Tool = ("openssl", "openssl");
 const FOR_TESTS: &[Tool] = &[
     JDK,
     MAVEN,
@@ -28,13 +30,13 @@ const FOR_TESTS: &[Tool] = &[
     PYTHON,
     PIP,
     NFT,
-    ("haproxy", "haproxy"),
+    HAPROXY,
     COMPILER,
     KCAT,
     ("chromium", "chromium"),
     ("promtool", "prometheus"),
     ("curl", "curl"),
-    ("openssl", "openssl"),
+    OPENSSL,
     ("npm", "npm"),
     ("go", "golang-go"),
 ];

@@ -49,16 +49,23 @@ impl Audit {
         self.0.iter().all(|topic| (0..topic.ends.len()).all(|partition| topic.has_read(partition)))
     }
 
-    /// `tails` are the readers that followed the load, in the same order of topics.
-    pub fn findings(&self, tails: &[Arc<Reader>]) -> Violations {
+    /// `earlier` are those that read while the load ran. Each topic has at least one.
+    pub fn findings(&self, earlier: &[Arc<Reader>]) -> Violations {
         let mut violations = Violations::default();
-        for (topic, tail) in self.0.iter().zip(tails) {
+        for topic in &self.0 {
+            let its: Vec<_> =
+                earlier.iter().filter(|it| Arc::ptr_eq(&it.subject, &topic.reader.subject)).collect();
+            let (tail, others) = its.split_first().expect("every topic is tailed");
             for partition in 0..topic.ends.len() {
                 let is_whole = topic.has_read(partition);
                 let (tail, log) = (tail.reading(partition), topic.reader.reading(partition));
                 let ledger = topic.reader.subject.ledger(partition);
-                let found =
+                let mut found =
                     if is_whole { ledger.check(&tail, &log) } else { ledger.check_start(&tail, &log) };
+                let last = if is_whole { Offset::MAX } else { log.end() - 1 };
+                others
+                    .iter()
+                    .for_each(|other| other.reading(partition).check_against(last, &log, &mut found));
                 violations.absorb(&format!("{} partition {partition}", topic.name()), found);
             }
         }

@@ -12,6 +12,8 @@ use crate::Plan;
 /// A time since the load began, or a length of time.
 pub type Micros = u64;
 
+pub const SECOND: Micros = 1_000_000;
+
 pub fn micros(duration: Duration) -> Micros {
     duration.as_micros() as Micros
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use kafka_protocol::protocol::StrBytes;
 use shoal_client::Client;
 
 use crate::clock::{Clock, Micros, micros};
@@ -18,6 +19,7 @@ pub struct Context {
     pub clock: Clock,
     pub delivery_timeout: Micros,
     pub read_pause: Duration,
+    pub rack: StrBytes,
     tally: Mutex<Tally>,
 }
 
@@ -29,6 +31,7 @@ impl Context {
             clock,
             delivery_timeout: micros(plan.delivery_timeout),
             read_pause: plan.read_pause,
+            rack: StrBytes::from_string(plan.rack.clone()),
             tally,
         }
     }

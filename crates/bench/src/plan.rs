@@ -1,11 +1,11 @@
 //! What a run is to do.
 
 use std::num::NonZero;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shoal_client::Security;
@@ -25,8 +25,6 @@ pub struct Plan {
     pub measure: Duration,
     /// Once this is set no more writes fall due, and the run goes on to its check.
     pub cut_short: Arc<AtomicBool>,
-    /// When the warm-up begins, if not as soon as the topics are ready.
-    pub start_at: Option<SystemTime>,
     pub share: Share,
     /// How long a request may go unanswered before its connection is dropped and its writes are sent again.
     pub request_timeout: Duration,
@@ -34,6 +32,12 @@ pub struct Plan {
     pub delivery_timeout: Duration,
     /// How long a tailing reader lets pass between one broker's answer and the next fetch from it.
     pub read_pause: Duration,
+    /// How many readers tail each topic.
+    pub readers: NonZero<usize>,
+    /// Readers ask for the copies in this rack (KIP-392), unless it is empty.
+    pub rack: String,
+    /// In these seconds of the measurement, one more reader of each topic reads its older records.
+    pub replay: Option<Range<usize>>,
     pub threads: NonZero<usize>,
     /// Whether to leave the topics behind. Those of a run that found a violation always stay.
     pub keep_topics: bool,
@@ -77,11 +81,13 @@ impl Plan {
             warm_up: Duration::from_secs(5),
             measure: Duration::from_secs(30),
             cut_short: Arc::default(),
-            start_at: None,
             share: Share { index: 0, of: 1 },
             request_timeout: Duration::from_secs(1),
             delivery_timeout: Duration::from_secs(120),
             read_pause: Duration::ZERO,
+            readers: NonZero::<usize>::MIN,
+            rack: String::new(),
+            replay: None,
             threads: std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN),
             keep_topics: false,
         }
@@ -100,6 +106,8 @@ impl Plan {
             "this share has no topic; use at least as many topics as shares"
         );
         ensure!(!self.measure.is_zero(), "there is no time to measure in; give the run at least a second");
+        let is_measured = |it: &Range<usize>| !it.is_empty() && it.end as u64 <= self.measure.as_secs();
+        ensure!(self.replay.iter().all(is_measured), "give the replay some of the seconds that are measured");
         Ok(())
     }
 }

@@ -22,6 +22,11 @@ pub struct Report {
     pub retries: BTreeMap<String, u64>,
     /// Records that the readers had while the load ran.
     pub tailed: u64,
+    /// Acknowledged records that they never got, counted once for each reader.
+    #[serde(default)]
+    pub unread: u64,
+    #[serde(default)]
+    pub replayed: u64,
     /// Records read again at the end.
     pub checked: u64,
     pub violations: Violations,
@@ -30,21 +35,26 @@ pub struct Report {
     /// The part of every wait that is the load's own. Much over 2 ms means that it was short of CPU.
     pub load_lateness: Waits,
     pub write_by_second: Vec<Waits>,
+    #[serde(default)]
+    pub read_by_second: Vec<Waits>,
 }
 
 impl Report {
-    pub(crate) fn new(tally: Tally, violations: Violations) -> Self {
+    pub(crate) fn new(tally: Tally, readers: usize, violations: Violations) -> Self {
         Self {
             acknowledged: tally.counts.acknowledged,
             acknowledged_per_s: tally.acknowledged_per_s(),
             failed: tally.counts.failed,
             tailed: tally.counts.tailed,
+            unread: tally.counts.unread(readers),
+            replayed: tally.counts.replayed,
             checked: tally.counts.checked,
             violations,
             write: Waits::of(&tally.write_waits),
             read: Waits::of(&tally.read_waits),
             load_lateness: Waits::of(&tally.lateness),
             write_by_second: tally.write_waits_by_second.iter().map(Waits::of).collect(),
+            read_by_second: tally.read_waits_by_second.iter().map(Waits::of).collect(),
             failures: tally.failures,
             retries: tally.retries,
         }
@@ -60,14 +70,16 @@ impl Report {
         self.acknowledged_per_s += share.acknowledged_per_s;
         self.failed += share.failed;
         self.tailed += share.tailed;
+        self.unread += share.unread;
+        self.replayed += share.replayed;
         self.checked += share.checked;
         add_causes(&mut self.failures, &share.failures);
         add_causes(&mut self.retries, &share.retries);
         self.violations.absorb(name, share.violations);
         let ours = [&mut self.write, &mut self.read, &mut self.load_lateness].into_iter();
         let theirs = [&share.write, &share.read, &share.load_lateness].into_iter();
-        for (ours, theirs) in ours.chain(&mut self.write_by_second).zip(theirs.chain(&share.write_by_second))
-        {
+        let ours = ours.chain(&mut self.write_by_second).chain(&mut self.read_by_second);
+        for (ours, theirs) in ours.zip(theirs.chain(&share.write_by_second).chain(&share.read_by_second)) {
             *ours = Waits::together([&*ours, theirs]);
         }
         Ok(())
@@ -101,11 +113,11 @@ impl fmt::Display for Report {
                 writeln!(f, "{title}: {}.", causes.join(", "))?;
             }
         }
-        if self.tailed < self.acknowledged {
+        if self.unread > 0 {
             writeln!(
                 f,
-                "The readers got only {} records in time, and their waits omit the rest.",
-                self.tailed
+                "The readers did not get {} records in time, and their waits omit those.",
+                self.unread
             )?;
         }
         write!(f, "{checked} records read again and checked: ")?;
@@ -129,7 +141,7 @@ mod tests {
         let mut tally = Tally::new(0..2_000_000);
         let writes = vec![Write { due: 1_000_000, key: 0, value_bytes: 20 }; count];
         tally.acknowledged(&writes, 1_000_000 + wait_ms * 1000);
-        Report::new(tally, Violations::default())
+        Report::new(tally, 1, Violations::default())
     }
 
     #[test]

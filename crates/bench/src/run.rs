@@ -1,10 +1,11 @@
 //! Leads a run through its phases. The work is on other threads; this one watches, and tells the caller.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -13,7 +14,7 @@ use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::producer::Producer;
-use crate::reader::{Purpose, Reader};
+use crate::reader::{Purpose, Reader, replay};
 use crate::setup::{self, Prepared};
 use crate::tally::{Counts, Tally};
 use crate::workers::Workers;
@@ -26,6 +27,8 @@ const TAIL_GRACE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     Preparing,
+    /// Told once. The warm-up begins when the caller returns.
+    Ready,
     WarmingUp,
     Measuring,
     /// No more writes fall due, but some still wait.
@@ -50,27 +53,30 @@ pub struct Progress {
 pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress) -> Result<()>) -> Result<Report> {
     plan.validate()?;
     let zero = Duration::ZERO;
-    watch(&Progress { phase: Phase::Preparing, elapsed: zero, counts: Counts::default(), slowest: zero })?;
+    let before_the_load = |phase| Progress { phase, elapsed: zero, counts: Counts::default(), slowest: zero };
+    watch(&before_the_load(Phase::Preparing))?;
     let workers = Workers::start(plan.threads)?;
     let (client, nonce) = (setup::client(plan), setup::nonce());
     let home = &workers.handles[0];
     let prepared = home.block_on(setup::prepare(plan, &client, nonce))?;
     home.spawn(client.clone().keep_fresh());
-    if let Some(start) = plan.start_at {
-        let wait = start.duration_since(SystemTime::now()).ok();
-        sleep(wait.context("the start time passed before the topics were ready; choose a later one")?);
-    }
+    watch(&before_the_load(Phase::Ready))?;
 
     let clock = Clock::start(plan);
     let context = || Arc::new(Context::new(client.clone(), clock.clone(), plan));
     let threads = workers.handles.iter().map(|handle| (handle.clone(), context())).collect();
     let mut run = Run { threads, clock, client, watch };
 
-    let tails = run.start_readers(&prepared, Purpose::Tail);
+    let readers = plan.readers.get();
+    let tails = (0..readers).flat_map(|nth| run.start_readers(&prepared, Purpose::Tail, nth)).collect();
+    let replays = plan.replay.as_ref().map(|seconds| run.start_replays(&prepared, seconds));
     let feeds = run.start_producers(plan, &prepared, nonce);
-    run.await_answers(&feeds)?;
-    let tails = stop(tails);
-    let violations = run.check(&prepared, &tails)?;
+    run.await_answers(&feeds, readers)?;
+    let mut earlier = stop(tails);
+    for replay in replays.into_iter().flatten() {
+        earlier.extend(home.block_on(replay)?);
+    }
+    let violations = run.check(&prepared, &earlier)?;
 
     if violations.is_empty() && !plan.keep_topics {
         // Topics left behind are no reason to withhold the result.
@@ -78,7 +84,7 @@ pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress) -> Result<()>) -> Resul
     }
     let mut tally = Tally::new(run.clock.window.clone());
     run.threads.iter().for_each(|(_, context)| tally.absorb(&context.tally()));
-    Ok(Report::new(tally, violations))
+    Ok(Report::new(tally, readers, violations))
 }
 
 struct Run<W> {
@@ -92,12 +98,24 @@ struct Run<W> {
 type Readers = Vec<(Arc<Reader>, JoinHandle<()>)>;
 
 impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
-    fn start_readers(&self, prepared: &[Prepared], purpose: Purpose) -> Readers {
+    /// The first goes on thread `first`, so that a busy topic's readers can be apart.
+    fn start_readers(&self, prepared: &[Prepared], purpose: Purpose, first: usize) -> Readers {
         let start = |(topic, (handle, context)): (&Prepared, &(Handle, Arc<Context>))| {
-            let reader = Reader::new(context.clone(), topic.subject.clone(), purpose);
+            let reader = Reader::new(context.clone(), topic.subject.clone(), purpose.clone());
             (reader.clone(), handle.spawn(reader.run()))
         };
-        prepared.iter().zip(self.threads.iter().cycle()).map(start).collect()
+        prepared.iter().zip(self.threads.iter().cycle().skip(first)).map(start).collect()
+    }
+
+    fn start_replays(
+        &self,
+        prepared: &[Prepared],
+        seconds: &Range<usize>,
+    ) -> Vec<JoinHandle<Vec<Arc<Reader>>>> {
+        let start = |(topic, (handle, context)): (&Prepared, &(Handle, Arc<Context>))| {
+            handle.spawn(replay::run(context.clone(), topic.subject.clone(), seconds.clone()))
+        };
+        prepared.iter().zip(self.threads.iter().rev().cycle()).map(start).collect()
     }
 
     /// Deals each stream's producers out to the threads, and starts a feed wherever some landed.
@@ -126,7 +144,7 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
     }
 
     /// Until every write has been acknowledged or has failed, and the readers have caught up.
-    fn await_answers(&mut self, feeds: &[JoinHandle<()>]) -> Result<()> {
+    fn await_answers(&mut self, feeds: &[JoinHandle<()>], readers: usize) -> Result<()> {
         while self.clock.now() < self.clock.window.start {
             self.tick(Phase::WarmingUp)?;
         }
@@ -136,8 +154,7 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
         while self.tick(Phase::Draining)?.waiting() > 0 {}
         let answered = Instant::now();
         while answered.elapsed() < TAIL_GRACE {
-            let counts = self.tick(Phase::Draining)?;
-            if counts.tailed >= counts.acknowledged {
+            if self.tick(Phase::Draining)?.unread(readers) == 0 {
                 break;
             }
         }
@@ -145,8 +162,8 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
     }
 
     /// Reads every partition again, up to its end, and holds it against the history.
-    fn check(&mut self, prepared: &[Prepared], tails: &[Arc<Reader>]) -> Result<Violations> {
-        let audits = self.start_readers(prepared, Purpose::Audit);
+    fn check(&mut self, prepared: &[Prepared], earlier: &[Arc<Reader>]) -> Result<Violations> {
+        let audits = self.start_readers(prepared, Purpose::Audit, 0);
         let mut audit = Audit::new(audits.iter().map(|(reader, _)| reader.clone()));
         let (mut best, mut last_progress) = (0, Instant::now());
         while !audit.is_finished() && last_progress.elapsed() < self.client.config().patience {
@@ -157,7 +174,7 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
             }
         }
         stop(audits);
-        Ok(audit.findings(tails))
+        Ok(audit.findings(earlier))
     }
 
     fn tick(&mut self, phase: Phase) -> Result<Counts> {

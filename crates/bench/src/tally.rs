@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::record::Write;
 
 pub type Histogram = hdrhistogram::Histogram<u64>;
 
-const SECOND: Micros = 1_000_000;
 /// The wait that a failed write counts as, so that failing is never the quicker way.
 const NEVER: Micros = 1_000 * SECOND;
 
@@ -19,6 +18,7 @@ pub struct Counts {
     pub acknowledged: u64,
     pub failed: u64,
     pub tailed: u64,
+    pub replayed: u64,
     pub checked: u64,
 }
 
@@ -36,6 +36,7 @@ pub struct Tally {
     /// By the second in which the writes were due.
     pub write_waits_by_second: Vec<Histogram>,
     pub read_waits: Histogram,
+    pub read_waits_by_second: Vec<Histogram>,
     /// How long after it was due the load itself got to each write.
     pub lateness: Histogram,
 }
@@ -43,6 +44,7 @@ pub struct Tally {
 impl Tally {
     pub fn new(window: Range<Micros>) -> Self {
         let histogram = |digits| Histogram::new(digits).expect("a histogram takes up to 5 digits");
+        let by_second = vec![histogram(2); (window.end - window.start).div_ceil(SECOND) as usize];
         Self {
             counts: Counts::default(),
             acknowledged_in_window: 0,
@@ -50,7 +52,8 @@ impl Tally {
             retries: BTreeMap::new(),
             slowest: 0,
             write_waits: histogram(3),
-            write_waits_by_second: vec![histogram(2); (window.end - window.start).div_ceil(SECOND) as usize],
+            write_waits_by_second: by_second.clone(),
+            read_waits_by_second: by_second,
             read_waits: histogram(3),
             lateness: histogram(2),
             window,
@@ -86,6 +89,8 @@ impl Tally {
         self.counts.tailed += 1;
         if self.window.contains(&due) {
             self.read_waits += now.saturating_sub(due);
+            self.read_waits_by_second[((due - self.window.start) / SECOND) as usize] +=
+                now.saturating_sub(due);
         }
     }
 
@@ -109,7 +114,9 @@ impl Tally {
         self.write_waits += &other.write_waits;
         self.read_waits += &other.read_waits;
         self.lateness += &other.lateness;
-        for (ours, theirs) in self.write_waits_by_second.iter_mut().zip(&other.write_waits_by_second) {
+        let writes = self.write_waits_by_second.iter_mut().zip(&other.write_waits_by_second);
+        let reads = self.read_waits_by_second.iter_mut().zip(&other.read_waits_by_second);
+        for (ours, theirs) in writes.chain(reads) {
             *ours += theirs;
         }
     }
@@ -124,11 +131,16 @@ impl Counts {
         self.due - self.acknowledged - self.failed
     }
 
+    pub(crate) fn unread(&self, readers: usize) -> u64 {
+        (self.acknowledged * readers as u64).saturating_sub(self.tailed)
+    }
+
     pub(crate) fn absorb(&mut self, other: Self) {
         self.due += other.due;
         self.acknowledged += other.acknowledged;
         self.failed += other.failed;
         self.tailed += other.tailed;
+        self.replayed += other.replayed;
         self.checked += other.checked;
     }
 }

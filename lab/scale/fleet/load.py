@@ -16,6 +16,10 @@ from trial import NO_ANSWER
 from watch import Watch
 
 
+def flags(options):
+    return [f"--{key}={value}" for key, value in options.items()]
+
+
 class LoadMachine:
     brokers_here = []
 
@@ -30,7 +34,7 @@ class LoadMachine:
                 settings = [self.args.system, "settings", "set", *self.args.set, "--bootstrap", self.bootstrap]
                 subprocess.run(settings, stdout=log, stderr=log, check=True)
             with Watch(self.plan, self.bootstrap) if self.share == 0 else nullcontext() as watch:
-                load = self.java(log) if self.args.java else self.bench(log)
+                load = self.run_load(log)
         return {"load": load, **(watch.result() if watch else {})}
 
     def await_brokers(self):
@@ -43,8 +47,15 @@ class LoadMachine:
             time.sleep(0.5)
         raise SystemExit("the cluster did not form")
 
-    def bench(self, log):
-        scenario, stream = self.plan.scenario, self.plan.stream
+    def run_load(self, log):
+        return self.java(log) if self.args.java else self.bench(self.plan.stream, log)
+
+    def run_bench(self, command, _stream, options, log):
+        start = {"start-at": self.plan.opens - self.plan.scenario["warmup_s"]}
+        subprocess.run(command + flags(options | start), stdout=log, stderr=log)
+
+    def bench(self, stream, log):
+        scenario = self.plan.scenario
         with tempfile.NamedTemporaryFile() as file:
             options = {
                 **{key: stream[key] for key in ("topics", "partitions", "producers", "rate", "keys", "zipf")},
@@ -53,21 +64,20 @@ class LoadMachine:
                 "read-pause-ms": scenario["read_pause_ms"],
                 "warm-up": scenario["warmup_s"],
                 "seconds": scenario["seconds"],
-                "start-at": self.plan.opens - scenario["warmup_s"],
                 "share": f"{self.share}/{len(self.args.loads)}",
                 "bootstrap": self.bootstrap,
                 "json": file.name,
             }
-            command = [self.args.bench or self.args.system, "bench", "--keep-topics"]
-            subprocess.run([*command, *(f"--{key}={value}" for key, value in options.items())], stdout=log, stderr=log)
+            self.run_bench([self.args.bench or self.args.system, "bench", "--keep-topics"], stream, options, log)
             if not (text := Path(file.name).read_text()):
                 return None
         report = json.loads(text)
         return {
-            **{key: report[key] for key in ("failed", "failures", "retries", "checked", "violations")},
+            **{key: report[key] for key in ("failed", "failures", "retries", "checked", "unread", "replayed", "violations")},
             "read_p99_ms": report["read"]["p99_ms"],
             "lateness_p99_ms": report["load_lateness"]["p99_ms"],
             "waits": [coarsen(second["histogram"]) for second in report["write_by_second"]],
+            "reads": [coarsen(second["histogram"]) for second in report["read_by_second"]],
         }
 
     def run_java(self, workload, log):

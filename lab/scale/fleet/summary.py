@@ -16,9 +16,12 @@ class Run:
         self.machines = [json.loads(gzip.decompress(file.read_bytes())) for file in files]
         self.plan = self.machines[0]["plan"]
         self.seconds = range(self.plan["scenario"]["seconds"])
-        self.shares = [machine for machine in self.machines if machine.get("load")]
+        self.shares = [share for machine in self.machines if machine.get("load") for share in self.shares_of(machine)]
         self.waits = [together(share["load"]["waits"][second] for share in self.shares) for second in self.seconds]
         self.views, self.events = self.gathered("views"), self.gathered("events")
+
+    def shares_of(self, machine):
+        return [machine]
 
     def gathered(self, key):
         return [item for machine in self.machines for item in machine.get(key, [])]

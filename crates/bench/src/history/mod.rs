@@ -37,6 +37,10 @@ impl Ledger {
         *sent = (*sent).max(first.number + count);
     }
 
+    pub fn records_sent(&self) -> u64 {
+        self.sent.iter().copied().map(u64::from).sum()
+    }
+
     pub fn acknowledged(&mut self, offset: Offset, first: RecordId, count: u32) {
         self.acknowledged.push(Acknowledgement { offset, first, count });
     }
@@ -57,15 +61,7 @@ impl Ledger {
         let mut found = Violations::default();
         self.check_acknowledgements(last, log, &mut found);
         self.check_order(log, &mut found);
-        for (offset, seen) in
-            tail.records().filter(|&(offset, seen)| offset <= last && log.at(offset) != Some(seen))
-        {
-            let now = describe(log.at(offset));
-            found.add(Violation::Changed, || {
-                format!("offset {offset} was read as {seen}, and now holds {now}")
-            });
-        }
-        tail.check(&mut found);
+        tail.check_against(last, log, &mut found);
         log.check(&mut found);
         found
     }

@@ -2,7 +2,7 @@
 
 use shoal_base::Offset;
 
-use super::{Violation, Violations};
+use super::{Violation, Violations, describe};
 use crate::record::RecordId;
 
 #[derive(Default)]
@@ -58,6 +58,19 @@ impl Reading {
             offset = gaps.next_if(|gap| gap.index == index).map_or(offset.saturating_add(1), |gap| gap.to);
             (offset, id)
         })
+    }
+
+    /// What is wrong with this reading, given that `log` is how the partition ended, as far as offset `last`.
+    pub fn check_against(&self, last: Offset, log: &Self, found: &mut Violations) {
+        for (offset, seen) in
+            self.records().filter(|&(offset, seen)| offset <= last && log.at(offset) != Some(seen))
+        {
+            let now = describe(log.at(offset));
+            found.add(Violation::Changed, || {
+                format!("offset {offset} was read as {seen}, and now holds {now}")
+            });
+        }
+        self.check(found);
     }
 
     /// What is wrong with this reading, taken alone.

@@ -1,4 +1,4 @@
-//! The task that long-polls one broker for the partitions of a topic that it leads.
+//! The task that long-polls one broker for the partitions of a topic that are read there.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ const RESPONSE_BYTES: i32 = 4 << 20;
 struct Fetcher {
     reader: Arc<Reader>,
     broker: BrokerId,
-    /// The partitions that it led when the reader last looked.
+    /// The partitions that were to be read here when the reader last looked.
     broker_state: watch::Receiver<Vec<usize>>,
     session: Session,
     /// Partitions that the broker refused, and until when they are left out.
@@ -36,6 +36,7 @@ pub async fn run(reader: Arc<Reader>, broker: BrokerId, broker_state: watch::Rec
         if !fetcher.positions().is_empty() {
             let Err(_) = fetcher.serve().await;
             fetcher.session.restart();
+            fetcher.reader.followers.lock().unwrap().retain(|_, follower| *follower != broker);
             fetcher.reader.subject.topic.mark_stale();
         }
         sleep(backoff).await;
@@ -47,6 +48,9 @@ impl Fetcher {
         let client = self.reader.context.client.clone();
         let mut connection = client.connect(Target::Broker(self.broker)).await?;
         loop {
+            if let Purpose::Replay(pace) = &self.reader.purpose {
+                pace.wait().await;
+            }
             let positions = self.positions();
             if positions.is_empty() {
                 sleep(client.config().retry_backoff).await;
@@ -59,7 +63,7 @@ impl Fetcher {
             if response.error_code == 0 {
                 self.deliver(response);
                 let pause = self.reader.context.read_pause;
-                if self.reader.purpose == Purpose::Tail && !pause.is_zero() {
+                if matches!(self.reader.purpose, Purpose::Tail) && !pause.is_zero() {
                     sleep(pause).await;
                 }
             } else {
@@ -88,7 +92,11 @@ impl Fetcher {
             .with_session_epoch(self.session.epoch)
             .with_max_wait_ms(wait.as_millis() as i32)
             .with_min_bytes(1)
-            .with_max_bytes(RESPONSE_BYTES);
+            .with_max_bytes(RESPONSE_BYTES)
+            .with_rack_id(self.reader.context.rack.clone());
+        if let Purpose::Replay(pace) = &self.reader.purpose {
+            request.max_bytes = pace.response_bytes.min(RESPONSE_BYTES);
+        }
         if !changes.moved.is_empty() {
             let partitions = changes.moved.into_iter().map(|(partition, offset)| {
                 FetchPartition::default()
@@ -114,11 +122,16 @@ impl Fetcher {
         }
         for answer in response.responses.into_iter().flat_map(|topic| topic.partitions) {
             let partition = answer.partition_index as usize;
+            let mut rest = || self.resting.push((partition, Instant::now() + client.config().retry_backoff));
             if answer.error_code != 0 {
+                self.reader.followers.lock().unwrap().remove(&partition);
                 let hint = answer.current_leader;
                 subject.topic.learn(answer.partition_index, hint.leader_id, hint.leader_epoch);
                 subject.topic.mark_stale();
-                self.resting.push((partition, Instant::now() + client.config().retry_backoff));
+                rest();
+            } else if answer.preferred_read_replica.0 >= 0 {
+                self.reader.followers.lock().unwrap().insert(partition, answer.preferred_read_replica);
+                rest();
             } else if subject.partitions().contains(&partition) {
                 self.reader.take(partition, answer.records.unwrap_or_default());
             }

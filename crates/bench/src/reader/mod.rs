@@ -1,8 +1,10 @@
-//! Reads every partition of a topic from its start, with one [`fetcher`] for each leader.
+//! Reads every partition of a topic from its start, with one [`fetcher`] for each broker that it reads from.
 
 mod fetcher;
+pub mod replay;
 mod session;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -17,10 +19,11 @@ use crate::context::{Context, Subject};
 use crate::history::Reading;
 use crate::record::RecordId;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub enum Purpose {
     /// Follows the producers, and times how long each record took to arrive.
     Tail,
+    Replay(Arc<replay::Pace>),
     Audit,
 }
 
@@ -29,12 +32,14 @@ pub struct Reader {
     pub subject: Arc<Subject>,
     purpose: Purpose,
     readings: Vec<Mutex<Reading>>,
+    /// The followers to which leaders have sent it, by partition.
+    followers: Mutex<FxHashMap<usize, BrokerId>>,
 }
 
 impl Reader {
     pub fn new(context: Arc<Context>, subject: Arc<Subject>, purpose: Purpose) -> Arc<Self> {
         let readings = subject.partitions().map(|_| Mutex::default()).collect();
-        Arc::new(Self { context, subject, purpose, readings })
+        Arc::new(Self { context, subject, purpose, readings, followers: Mutex::default() })
     }
 
     pub fn reading(&self, partition: usize) -> MutexGuard<'_, Reading> {
@@ -45,30 +50,30 @@ impl Reader {
     pub async fn run(self: Arc<Self>) {
         let (mut fetchers, mut assigned) = (JoinSet::new(), FxHashMap::default());
         loop {
-            let mut by_leader = self.by_leader();
-            for &leader in by_leader.keys() {
-                assigned.entry(leader).or_insert_with(|| {
+            let mut by_broker = self.by_broker();
+            for &broker in by_broker.keys() {
+                assigned.entry(broker).or_insert_with(|| {
                     let (partitions, told) = watch::channel(Vec::new());
-                    fetchers.spawn(fetcher::run(self.clone(), leader, told));
+                    fetchers.spawn(fetcher::run(self.clone(), broker, told));
                     partitions
                 });
             }
-            for (leader, partitions) in &assigned {
-                partitions.send_replace(by_leader.remove(leader).unwrap_or_default());
+            for (broker, partitions) in &assigned {
+                partitions.send_replace(by_broker.remove(broker).unwrap_or_default());
             }
             tokio::time::sleep(self.context.client.config().retry_backoff).await;
         }
     }
 
-    fn by_leader(&self) -> FxHashMap<BrokerId, Vec<usize>> {
-        let mut by_leader = FxHashMap::<_, Vec<_>>::default();
+    fn by_broker(&self) -> FxHashMap<BrokerId, Vec<usize>> {
+        let (mut by_broker, followers) = (FxHashMap::<_, Vec<_>>::default(), self.followers.lock().unwrap());
         for partition in self.subject.partitions() {
-            match self.subject.topic.leader(partition as i32) {
-                Some(leader) => by_leader.entry(leader).or_default().push(partition),
+            match followers.get(&partition).copied().or_else(|| self.subject.topic.leader(partition as i32)) {
+                Some(broker) => by_broker.entry(broker).or_default().push(partition),
                 None => self.subject.topic.mark_stale(),
             }
         }
-        by_leader
+        by_broker
     }
 
     fn take(&self, partition: usize, mut batches: Bytes) {
@@ -94,8 +99,12 @@ impl Reader {
             let opened = self.subject.seals[partition].open(record.key, record.value);
             let (id, due) = opened.unwrap_or((RecordId::CORRUPT, now));
             if reading.push(record.offset, id) {
-                match self.purpose {
+                match &self.purpose {
                     Purpose::Tail => tally.tailed(due, now),
+                    Purpose::Replay(pace) => {
+                        pace.read.fetch_add(1, Relaxed);
+                        tally.counts.replayed += 1;
+                    }
                     Purpose::Audit => tally.counts.checked += 1,
                 }
             }

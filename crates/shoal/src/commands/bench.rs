@@ -1,11 +1,12 @@
 //! `shoal bench`: load on any Kafka-protocol cluster, and a check of every record.
 
 use std::fs::{self, File};
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, stderr, stdin};
 use std::num::NonZero;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -31,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "FROM-TO,...", value_delimiter = ',', value_parser = span)]
     during: Vec<Range<usize>>,
 
-    /// Topics to create; each has one tailing reader
+    /// Topics to create
     #[arg(long, help_heading = "Topics", default_value_t = 4)]
     topics: u32,
     /// Partitions of each topic
@@ -40,6 +41,15 @@ pub struct Args {
     /// Copies of each partition
     #[arg(long, help_heading = "Topics", default_value_t = 3)]
     copies: i16,
+    /// Readers that tail each topic
+    #[arg(long, help_heading = "Topics", default_value = "1")]
+    readers: NonZero<usize>,
+    /// Read from the copies in this rack, and not only from leaders
+    #[arg(long, help_heading = "Topics")]
+    rack: Option<String>,
+    /// In these seconds of the measurement, also read older records at twice the rate of writing
+    #[arg(long, help_heading = "Topics", value_name = "FROM-TO", value_parser = span)]
+    replay: Option<Range<usize>>,
     // A pause gains fewer packets: on 30 brokers, 100 ms took the median machine from 69,000 to 61,000
     // segments a second, in one run of 15 s each. It is off (0) because it delays reads and makes the load
     // lighter. Set it where packets limit a large run, and say so with the result. See journal/scale.md.
@@ -84,6 +94,9 @@ pub struct Args {
     /// Begin the warm-up at this Unix time, so that all shares run together
     #[arg(long, help_heading = "Machines", value_name = "SECONDS")]
     start_at: Option<u32>,
+    /// Say "ready" once the topics are, and then read that time from standard input
+    #[arg(long, help_heading = "Machines", conflicts_with = "start_at")]
+    ask_when: bool,
     /// Threads for the load [default: one for each core]
     #[arg(long, help_heading = "Machines")]
     threads: Option<NonZero<usize>>,
@@ -102,7 +115,7 @@ pub fn run(args: Args) -> Result<()> {
     let during = args.during.clone();
     let report = match args.merge.split_first() {
         Some((first, others)) => merge(first, others)?,
-        None => load(&args.plan()?)?,
+        None => load(args)?,
     };
     if let Some(file) = json {
         serde_json::to_writer(std::io::BufWriter::new(file), &report)?;
@@ -116,14 +129,27 @@ pub fn run(args: Args) -> Result<()> {
     verdict
 }
 
-fn load(plan: &Plan) -> Result<Report> {
+fn load(args: Args) -> Result<Report> {
+    let (start_at, asks_when, plan) = (args.start_at, args.ask_when, args.plan()?);
     let mut meter = Meter::new(plan.warm_up + plan.measure);
-    let outcome = shoal_bench::run(plan, |progress| {
+    let outcome = shoal_bench::run(&plan, |progress| {
         meter.show(progress);
-        Ok(())
+        match progress.phase {
+            Phase::Ready if asks_when => {
+                let line = stdin().lines().next().transpose()?.unwrap_or_default();
+                sleep_until(line.trim().parse().context("--ask-when needs a Unix time on standard input")?)
+            }
+            Phase::Ready => start_at.map_or(Ok(()), sleep_until),
+            _ => Ok(()),
+        }
     });
     meter.bar.finish_and_clear();
     outcome
+}
+
+fn sleep_until(unix_time: u32) -> Result<()> {
+    let wait = (UNIX_EPOCH + Duration::from_secs(unix_time.into())).duration_since(SystemTime::now()).ok();
+    wait.map(sleep).context("the start time passed before the topics were ready; choose a later one")
 }
 
 fn merge(first: &Path, others: &[PathBuf]) -> Result<Report> {
@@ -168,7 +194,9 @@ impl Args {
             copies: self.copies,
             warm_up: seconds(self.warm_up),
             measure: seconds(self.seconds),
-            start_at: self.start_at.map(|time| UNIX_EPOCH + seconds(time)),
+            readers: self.readers,
+            rack: self.rack.unwrap_or_default(),
+            replay: self.replay,
             share: self.share,
             request_timeout: millis(self.request_timeout_ms),
             delivery_timeout: millis(self.delivery_timeout_ms),
@@ -212,6 +240,7 @@ impl Meter {
         if self.phase.replace(phase) != Some(phase) {
             let name = match phase {
                 Phase::Preparing => "preparing",
+                Phase::Ready => "ready",
                 Phase::WarmingUp => "warming up",
                 Phase::Measuring => "measuring",
                 Phase::Draining => "draining",

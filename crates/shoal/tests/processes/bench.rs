@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_bench::{Codec, Phase, Plan, Stream, Violation};
+use shoal_bench::{Codec, Phase, Plan, Report, Stream, Violation};
 
 use crate::harness::{Cluster, Expect, copy_folder, shoal};
 
@@ -27,6 +27,22 @@ fn two_shares_make_up_the_whole_load_and_write_json() {
         }
         assert_eq!(report["write_by_second"].as_array().unwrap().len(), 3);
     }
+}
+
+#[test]
+fn several_readers_and_a_replay_all_read_in_the_named_rack() {
+    let cluster = Cluster::of(3);
+    let load = "--topics 1 --partitions 6 --rate 2000 --warm-up 1 --seconds 4 --threads 2";
+    let reading = "--readers 3 --rack rack1 --replay 1-4";
+    let mut command = shoal(&format!("bench --bootstrap {} {load} {reading}", cluster.bootstrap()));
+    let file = cluster.folder.join("report");
+    cluster.folder.start("bench", command.arg("--json").arg(&file)).succeeds();
+    let report: Report = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert_eq!(report.tailed, 3 * report.acknowledged);
+    // Twice the rate for 3 s is 12,000. A busy machine may read less, and the last response may go beyond.
+    assert!((1..16_000).contains(&report.replayed), "{}", report.replayed);
+    let fetched = [0, 1, 2].map(|broker| cluster.metric(broker, "shoal_fetched_bytes_total"));
+    assert!(fetched[1] > 2 * (fetched[0] + fetched[2]), "{fetched:?}");
 }
 
 #[test]
