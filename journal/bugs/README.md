@@ -9,14 +9,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [commit-to-old-topic](commit-to-old-topic.md),
-  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [crossed-list-changes](crossed-list-changes.md),
-  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
-  [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
-  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
-  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
-  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
-  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
+  [crossed-list-changes](crossed-list-changes.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md),
+  [damage-destroys-the-rest](damage-destroys-the-rest.md), [damage-outlives-its-record](damage-outlives-its-record.md),
+  [damaged-single-copy](damaged-single-copy.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
+  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
+  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
+  [file-system-reports-corruption](file-system-reports-corruption.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),

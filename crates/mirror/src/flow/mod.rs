@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use serde::Serialize;
 use shoal_base::{LeaderEpoch, NewBatch, Offset};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -63,6 +64,7 @@ struct Board {
     bytes: AtomicU64,
     /// Those whose rounds are full.
     busy_lanes: AtomicUsize,
+    new_goals: Notify,
 }
 
 struct Partition {
@@ -146,6 +148,7 @@ impl Flow {
             partitions.insert(key, partition);
         }
         before.values().for_each(|partition| partition.state().is_unwanted = true);
+        self.board.new_goals.notify_one();
     }
 
     pub fn progress(&self) -> Progress {
@@ -222,6 +225,7 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
         }
         tokio::select! {
             () = sleep(TICK) => {}
+            () = board.new_goals.notified() => {}
             Some(ended) = tasks.join_next() => ended.expect("no task panics"),
             Some(attached) = attaching.join_next() => {
                 for (server, track) in attached.expect("no task panics") {
@@ -254,10 +258,11 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
             {
                 // The source has deleted all that it had, and only a batch can move a log's end.
                 let batches = NewBatch::empty().place(end - 1, LeaderEpoch(0)).into();
-                emptied.push((
-                    Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches },
-                    track,
-                ));
+                let piece = Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches };
+                match skips::prepare(&*sink, piece, start).await {
+                    Ok(piece) => emptied.push((piece, track)),
+                    Err(words) => track.partition.state().copying.note(Err(words)),
+                }
             }
             Ok((tail, located)) => {
                 track.begin(tail, located);
