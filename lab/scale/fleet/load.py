@@ -28,7 +28,7 @@ class LoadMachine:
         self.bootstrap = ",".join(f"{seed}:{systems.CLIENT_PORT}" for seed in plan.seeds)
 
     def play(self):
-        with socket.create_server(("", STILL_LOADING_PORT)), open(self.args.out / "load.log", "w") as log:
+        with socket.create_server(("", STILL_LOADING_PORT)), open(self.args.out / f"load{self.share}.log", "w") as log:
             self.await_brokers()
             if self.args.set:
                 settings = [self.args.system, "settings", "set", *self.args.set, "--bootstrap", self.bootstrap]
