@@ -6,6 +6,7 @@ import subprocess
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import cycle, islice
 from queue import SimpleQueue
 from subprocess import PIPE, STDOUT
 from typing import TextIO
@@ -20,6 +21,7 @@ from shoal_rig.shell import run, until
 from timetable import Table, Timetable
 
 BENCH_THREADS = 3
+HANDSHAKES_AT_ONCE = 32
 # What the check keeps of each record, with room for its arrays to grow.
 HEAP_BYTES_A_RECORD = 64
 # The collector needs room for a few seconds of garbage.
@@ -125,5 +127,6 @@ class ZonedLoadMachine(LoadMachine):
             + stream["topics"] * scenario["readers"] * min(stream["partitions"], len(hosts) // RACKS)
             for stream in scenario["streams"]
         )
-        for turn in range((scenario["connections"] - needed) // len(self.args.loads)):
-            self.idle.append(probe.idle_connection(hosts[turn % len(hosts)]))
+        count = max(scenario["connections"] - needed, 0) // len(self.args.loads)
+        with ThreadPoolExecutor(HANDSHAKES_AT_ONCE) as pool:
+            self.idle += pool.map(probe.idle_connection, islice(cycle(hosts), count))
