@@ -168,6 +168,16 @@ At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all othe
 
 **Speed.** The profile is flat, but for about 11% in the allocator, so the simulator now uses the brokers'. The machine was too busy to measure the gain. A profile-guided build was begun and not finished.
 
+## With transactions, tiers and the mirror
+
+| Seed | At | What it showed |
+|---|---|---|
+| 160006705 | `757a416d` | [Leftovers hid an object](bugs/leftovers-hide-an-object.md). So they did in 160013878 at `7bc5671c`, which passes with the fix. |
+| 160028644 | `2daa71c8` | [A voter that was heard, and heard nothing](bugs/rare-seeds-stall.md#a-voter-that-is-heard-and-hears-nothing), kept the others from electing. |
+| 160029478 | `2daa71c8` | Uploaded records were not served after all metadata went back to before a move. That is a limit, but [a bug lay beside it](bugs/trimmed-log-is-not-heard.md). |
+| 160017986, 160030646 | `2daa71c8` | A fault of the check. It knew a write to a promoted topic by the batch's last bytes, and the cluster had been told to compress. It now reads the record. |
+| 160020373 | `2daa71c8` | A fault of the check. A topic's creation committed only after a blackout, and one of its three brokers was said to be gone. Two logs without a stamp look like disks from before the topic, so they wait for it or for an override. The check of leaders allowed for that, and the check of progress now does, if no client has seen a record there. |
+
 ## The sweeps
 
 Each was stopped when a fix made it out of date, and one that was stopped at an unknown point is given as far as it is known to have run. The aim of 100,000 seeds on the

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (308)
+## Fixed (310)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -37,9 +37,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](successor-forgets-the-blackout.md),
   [survivor-is-not-asked](survivor-is-not-asked.md), [three-seeds-lose-records](three-seeds-lose-records.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
-  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
-  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
-  [zeroed-journal](zeroed-journal.md).
+  [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md),
+  [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
+  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. In one, every voter had rebooted and one could send but not hear. It was never taken for absent, so there was no controller, and `shoal gone` would have found nobody to excuse: stop such a voter first. In another, a demoted leader stayed beside two restarted followers, of which one was full. Four that are not mended look like faults of the checks. In a last one, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells the first, and is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then. Four that are not mended look like faults of the checks. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells one, and is expected to fail. In a fifth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given.
 
 **Met:** in rare faults.
 
@@ -68,9 +68,14 @@ The check must count one end of a cut as not live, takes the one with the higher
 ## Seed 150024700, at `c22cd685`
 
 A leader received no metadata, both its followers restarted, and one of those had a full disk. The leader was demoted, and kept its partitions for 18 s, until it was killed.
-That looks like [demoted-leader-keeps-it](demoted-leader-keeps-it.md), whose excuse covers only a single follower. We did not trace it further, and changed nothing.
+We had taken it for [demoted-leader-keeps-it](demoted-leader-keeps-it.md). But a leader makes way for two restarted followers, and a full one did not count, although it reports its log like any other.
+It now counts if another serves. The election's own rules are the same. The script is `stalls::a_demoted_leader_makes_way_for_restarted_followers_of_which_one_is_full`.
 
 ## A voter that is heard, and hears nothing
 
 Seed 10180, in a working tree with transactions. After a blackout, with `auto.gone.after.ms=3000`, whatever was sent to one voter of five came 30 s late. It never voted, but it went on telling the others whom it missed, so none of them saw an absence.
-It is not mended. We weighed taking a voter for absent when it says that it misses us. But two voters would then each hold the other absent for that very reason, long after the first cause had gone.
+We first weighed taking a voter for absent when it says that it misses us. But two voters would then each hold the other absent for that very reason, long after the first cause had gone.
+
+Seed 160028644 at `2daa71c8` showed it again, and it is now mended. A voter is absent if it says that it misses *all* the others, while we hear a third. Whoever holds another absent for that does not miss the third, so nobody can hold it absent in turn.
+The status names such a voter, and `shoal gone` or the setting excuses it. The model lets any voter be excused, so it is unchanged. The script is `going_on::rebooted_voters_go_on_without_one_that_is_heard_and_hears_nothing`.
+A voter that hears some of the others and not all is no more absent than before.

@@ -276,11 +276,16 @@ impl Reports {
     }
 }
 
-/// How far the log knows of committed records. Those that an earlier election gave up do not count, and a high watermark
-/// that is no more than its log's start shows nothing.
+/// How far the log knows of committed records. Those that an earlier election gave up do not count. A high watermark that
+/// is no more than its log's start shows nothing, unless the log was trimmed for uploads that the metadata has forgotten.
 fn still_committed(image: &Image, report: &LogReport) -> Option<Offset> {
-    let given_up = image.election_history(report.partition).and_then(|it| it.given_up_from(report.stamp));
-    Some(given_up.map_or(report.committed, |from| from.min(report.committed))).filter(|&it| it > report.start)
+    let id = report.partition;
+    let given_up = image.election_history(id).and_then(|it| it.given_up_from(report.stamp));
+    let start = match image.is_tiered(id.topic) {
+        true => report.start.min(image.tiers.get(id).unwrap_or_default().end),
+        false => report.start,
+    };
+    Some(given_up.map_or(report.committed, |from| from.min(report.committed))).filter(|&it| it > start)
 }
 
 /// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.

@@ -116,11 +116,13 @@ pub fn must_make_way(draft: &Draft, partition: &Partition, broker: BrokerId) -> 
     draft.is_demoted(broker) && can_elect_another(draft, partition)
 }
 
-/// Whether two members besides the leader serve, and have their disks.
+/// Whether two members besides the leader have their disks, of which one serves and the other is at worst full.
 pub fn can_elect_another(draft: &Draft, partition: &Partition) -> bool {
     let followers = partition.replicas.iter().filter(|it| Some(it.broker) != partition.leader);
-    let can_vouch =
-        |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && draft.is_serving(it.broker);
+    let reports = |it| draft.is_serving(it) || draft.image().broker_state(it) == Some(BrokerState::Full);
+    let can_vouch = |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && reports(it.broker);
     let mut witnesses = followers.filter(can_vouch);
-    witnesses.clone().count() >= 2 && witnesses.any(|it| !draft.image().may_be_old(it.broker))
+    witnesses.clone().count() >= 2
+        && witnesses.clone().any(|it| draft.is_serving(it.broker))
+        && witnesses.any(|it| !draft.image().may_be_old(it.broker))
 }

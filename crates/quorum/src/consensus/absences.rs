@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, earliest};
 use shoal_metadata::Absence;
 
 use super::Consensus;
@@ -56,9 +56,24 @@ impl Consensus {
         self.peers.get(&id).is_some_and(|peer| peer.stuck_since.is_some())
     }
 
-    /// A voter that cannot write is as good as absent.
+    /// A voter that cannot write or cannot hear is as good as absent.
     fn last_present(&self, id: BrokerId) -> Option<Moment> {
-        self.peers.get(&id).map(|peer| peer.stuck_since.unwrap_or(peer.heard))
+        self.peers.get(&id).and_then(|it| earliest([it.stuck_since, it.deaf_since, Some(it.heard)]))
+    }
+
+    fn is_present(&self, now: Moment, id: BrokerId) -> bool {
+        self.last_present(id).is_some_and(|at| now - at < SILENCE)
+    }
+
+    /// To be called when the voter has said whom it misses. Whoever takes another for deaf does not miss a third, so no
+    /// two can keep each other absent.
+    pub(super) fn note_deafness(&mut self, now: Moment, id: BrokerId) {
+        let others = || self.voters.iter().filter(|&&it| it != id);
+        let is_deaf = others().all(|&other| self.peers[&id].missed.iter().any(|(it, _)| it.of == other))
+            && others().any(|&third| third != self.me.id && self.is_present(now, third));
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.deaf_since = is_deaf.then(|| peer.deaf_since.unwrap_or(now));
+        }
     }
 
     fn silent_since(&self, id: BrokerId) -> Option<Moment> {
@@ -120,8 +135,7 @@ impl Consensus {
 
     /// What the votes of those who answer would be worth, and who does not answer.
     fn attendance(&self, now: Moment) -> (Vec<Vote>, Vec<BrokerId>) {
-        let is_near =
-            |id: &BrokerId| *id == self.me.id || self.last_present(*id).is_some_and(|at| now - at < SILENCE);
+        let is_near = |id: &BrokerId| *id == self.me.id || self.is_present(now, *id);
         let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
         (near.into_iter().map(|id| self.vote_of(id)).collect(), missing)
     }
@@ -183,12 +197,10 @@ impl Consensus {
                  that only the missing ones hold"
             ),
         };
-        let stuck = String::from_iter(
-            missing
-                .iter()
-                .filter(|&&id| self.is_stuck(id))
-                .map(|id| format!(" (the disk of {id} hangs or is full)")),
-        );
-        Some(format!("voters {} to return{stuck}, because {why}; {advice}", listed(missing)))
+        let unable = String::from_iter(missing.iter().filter_map(|&id| match self.is_stuck(id) {
+            true => Some(format!(" (the disk of {id} hangs or is full)")),
+            false => self.peers.get(&id)?.deaf_since.map(|_| format!(" ({id} hears no other voter)")),
+        }));
+        Some(format!("voters {} to return{unable}, because {why}; {advice}", listed(missing)))
     }
 }

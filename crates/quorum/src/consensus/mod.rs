@@ -88,6 +88,8 @@ struct Peer {
     heard: Moment,
     /// Since when it has said that it can promise nothing.
     stuck_since: Option<Moment>,
+    /// Since when it has said that it hears no other voter, while we heard a third.
+    deaf_since: Option<Moment>,
     trusted: bool,
     blank: bool,
     willing: bool,
@@ -264,6 +266,7 @@ impl Consensus {
             met: now,
             heard: now,
             stuck_since: None,
+            deaf_since: None,
             trusted: false,
             blank: false,
             willing: false,
@@ -300,6 +303,7 @@ impl Consensus {
         peer.past = *past;
         let misses_nobody = missed.is_empty();
         peer.missed = missed;
+        self.note_deafness(now, from.id);
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {

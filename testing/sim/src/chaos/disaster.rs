@@ -120,6 +120,10 @@ impl Disaster<'_> {
             late = self.dice.pick(&Vec::from_iter(state.in_sync()));
             old_disks.retain(|old| old.broker != late);
         }
+        let newest = old_disks.iter().filter_map(|it| it.image.as_ref()).max_by_key(|it| it.index);
+        if let Some(old) = newest.filter(|_| self.kind == Kind::OldMetadata) {
+            survivors.restore_metadata(old);
+        }
         let unmounted = self.forget(&old_disks);
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
         // A broker that reports from a blank disk is not waited for, though its own may only be unmounted.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use kafka_protocol::ResponseError::OffsetOutOfRange;
 use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Sequence, mark};
 use shoal_metadata::{Mirror, MirrorChange};
-use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of, retain};
+use shoal_records::{BatchBuilder, Codec, Records, marker_batch, marker_of, retain};
 
 use super::load::Load;
 use super::nemesis::Nemesis;
@@ -102,6 +102,13 @@ fn draw_log(dice: &mut Dice, unix_ms: i64) -> Vec<Batch> {
         log.push(retain(&batch, |_| dice.chance(share)).expect("it was just made"));
     }
     log
+}
+
+/// The broker may have compressed the batch.
+fn has_own_value(batch: &Batch) -> bool {
+    let is_own =
+        |mut records: Records| matches!(records.next_record(), Ok(Some(it)) if it.value == Some(OWN_VALUE));
+    batch.header().record_count() == 1 && Records::of(batch).is_ok_and(is_own)
 }
 
 impl Story {
@@ -234,10 +241,8 @@ impl Story {
     /// The batches were read from this offset on. Gives where the last of the source's among them ends.
     fn check(&self, from: Offset, batches: &[Batch]) -> Option<Offset> {
         // The source's markers have another epoch than those that end what it left open.
-        let is_own = |it: &Batch| {
-            it.ends_with(&[OWN_VALUE, &[0]].concat())
-                || marker_of(it).is_some_and(|it| it.coordinator_epoch != 3)
-        };
+        let is_own =
+            |it: &Batch| has_own_value(it) || marker_of(it).is_some_and(|it| it.coordinator_epoch != 3);
         let (copied, own) = batches.split_at(batches.iter().position(is_own).unwrap_or(batches.len()));
         if !own.iter().all(is_own) || !own.is_empty() && !self.is_promotion_asked.get() {
             broken!(Offsets, "the copy has the source's batches after others, from {from} on");

@@ -17,6 +17,7 @@ const TIME_FOR_THE_STORE: Duration = secs(45);
 pub struct Key {
     pub topic: Uuid,
     pub index: i32,
+    pub base: Offset,
     pub end: Offset,
 }
 
@@ -24,8 +25,13 @@ impl Key {
     /// `None` for a marker.
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
-        let (end, _) = name.split_once('-')?;
-        Some(Self { topic: topic.parse().ok()?, index: index.parse().ok()?, end: end.parse().ok()? })
+        let (end, base) = name.split_once('.')?.0.split_once('-')?;
+        Some(Self {
+            topic: topic.parse().ok()?,
+            index: index.parse().ok()?,
+            base: base.parse().ok()?,
+            end: end.parse().ok()?,
+        })
     }
 }
 

@@ -83,7 +83,10 @@ impl World {
         let is_trusted = |it: &BrokerId| {
             partition.replica(*it).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
         };
-        let lacks_a_witness = up.len() < 2 && !down.is_empty() && !up.iter().any(is_trusted);
+        // Logs that have never met a leader look like disks from before their topic.
+        let are_blank =
+            known_end == 0 && up.iter().all(|&it| self.log(it, id).is_some_and(|it| it.stamp().is_none()));
+        let lacks_a_witness = (up.len() < 2 || are_blank) && !down.is_empty() && !up.iter().any(is_trusted);
         if up.len() < partition.lowest_min_isr() || lacks_a_witness {
             return None;
         }

@@ -11,10 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use shoal_disk::{Disk, MemoryDisk};
-use shoal_metadata::{Tiers, Topic};
+use shoal_metadata::{Image, Tiers, Topic};
 use shoal_records::Records;
 use shoal_storage::{SetAsideFile, Store};
 
+use super::Key;
 use super::audit::read;
 use super::ledger::RecordId;
 use crate::promise::broken;
@@ -47,6 +48,8 @@ pub struct Survivors {
     taken_away: BTreeSet<Placed>,
     outsiders_must_know: bool,
     tiers: Tiers,
+    /// The partitions whose in-sync replicas are all unknown to the restored metadata, each with how far that knows of uploads.
+    forgotten_moves: BTreeMap<PartitionId, Offset>,
 }
 
 impl Survivors {
@@ -73,6 +76,7 @@ impl Survivors {
             taken_away: BTreeSet::new(),
             outsiders_must_know: false,
             tiers: sim.image().tiers,
+            forgotten_moves: BTreeMap::new(),
         }
     }
 
@@ -84,6 +88,15 @@ impl Survivors {
     /// If every in-sync disk has forgotten unseen, one that was out of sync can object only by what it knows to be committed.
     pub fn count_outsiders_for_what_they_know(&mut self) {
         self.outsiders_must_know = true;
+    }
+
+    /// No election waits for a broker that the metadata does not know to have a log.
+    pub fn restore_metadata(&mut self, old: &Image) {
+        for (id, partition) in self.topic.partitions() {
+            if old.partition(id).is_some_and(|was| partition.in_sync().all(|it| was.replica(it).is_none())) {
+                self.forgotten_moves.insert(id, old.tiers.get(id).map_or(0, |it| it.end));
+            }
+        }
     }
 
     /// To be called whenever the broker is about to start on another disk.
@@ -124,6 +137,12 @@ impl Survivors {
         }
     }
 
+    fn is_in_the_store(&self, sim: &Sim, id: PartitionId, offset: Offset) -> bool {
+        sim.objects().iter().filter_map(|key| Key::parse(key)).any(|it| {
+            (it.topic, it.index) == (self.topic.uuid, id.index as i32) && (it.base..it.end).contains(&offset)
+        })
+    }
+
     pub async fn check(&self, sim: &Sim, demands: Demands) {
         self.await_removals(sim).await;
         let image = sim.image();
@@ -156,7 +175,12 @@ impl Survivors {
                     }
                     continue;
                 }
-                if *offset < uploaded && !sim.world().checks.has_taken_over {
+                let is_only_in_the_store = || {
+                    self.forgotten_moves.get(&id).is_some_and(|known| known <= offset)
+                        && image.losses().open() > 0
+                        && self.is_in_the_store(sim, id, *offset)
+                };
+                if *offset < uploaded && !is_only_in_the_store() && !sim.world().checks.has_taken_over {
                     broken!(Durability, "{what} had been uploaded, and is no longer served");
                 }
                 let known_committed = self.held.values().filter_map(|held| held.get(placed).copied()).max();

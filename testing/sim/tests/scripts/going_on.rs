@@ -311,3 +311,20 @@ fn a_slow_member_that_the_minimum_needs_is_kept_and_another_is_vouched_for_meanw
         sim.cancel(writing);
     });
 }
+
+/// Seed 160028644 of 2daa71c8.
+#[test]
+fn rebooted_voters_go_on_without_one_that_is_heard_and_hears_nothing() {
+    for (way, size) in Way::BOTH.into_iter().flat_map(|way| [(way, 3), (way, 5)]) {
+        script(Setup::of(size), async move |sim| {
+            way.prepare(sim).await;
+            let (deaf, others) = (BrokerId(2), sim.all_but(&[BrokerId(2)]));
+            let (_, mut producer) = written(sim, "t", &others[..2]).await;
+            sim.sleep(secs(2)).await;
+            blackout(sim);
+            sim.delay_metadata(deaf, secs(30));
+            sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+            sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
+        });
+    }
+}

@@ -548,6 +548,20 @@ async fn make_way(sim: &Sim) -> TopicPartition {
     partition
 }
 
+/// Seed 150024700 of c22cd685.
+#[test]
+fn a_demoted_leader_makes_way_for_restarted_followers_of_which_one_is_full() {
+    apart_going_on(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_metadata(A, secs(300));
+        [B, C].into_iter().for_each(|broker| sim.crash(broker));
+        sim.leave_room(C, 0);
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(secs(2), "C is full", || broker_state(sim, C) == BrokerState::Full).await;
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
 /// Seed 78017661 of eaaf552.
 #[test]
 fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {

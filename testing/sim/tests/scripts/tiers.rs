@@ -120,6 +120,32 @@ fn an_object_is_found_behind_a_page_of_uploads_that_were_lost() {
     });
 }
 
+/// By the old metadata C is out of sync, and by now its log is empty.
+#[test]
+fn a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        drop_follower(sim, &partition, C).await;
+        let backups = Vec::from_iter(sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)));
+        sim.start(C);
+        sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.unwrap();
+        sim.expect(FAILOVER, "it has moved", || !sim.state_of(&partition).unwrap().is_moving()).await;
+        [A, B].into_iter().for_each(|broker| sim.crash(broker));
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.sleep(secs(8)).await;
+        sim.force_leaders().await;
+        sim.settle().await;
+        let served = sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(served.last().map(|it| it.header().end_offset()), Some(10));
+    });
+}
+
 #[test]
 fn objects_that_old_metadata_does_not_know_are_found_again() {
     for known in [0, 10] {

@@ -1,0 +1,17 @@
+# trimmed-log-is-not-heard
+
+**Status:** fixed. **Kind:** A.
+
+**Found by:** reading, while tracing seed 160029478 at `2daa71c8`.
+
+**How it showed.** A tiered partition moved, and then every broker's metadata was put back to before that. Its old replicas elected one of themselves, although a third, which was out of sync by that metadata, had committed more.
+Those records had been uploaded and trimmed. They were no longer served, and the file that was set aside for them was empty. An alarm was raised.
+
+**The cause.** An election took no notice of the high watermark of an empty log, since its records had been deleted. With tiering they may only have been trimmed.
+
+**The fix.** In a tiered topic that high watermark counts if it lies beyond the uploads on record. The partition then waits, as any other would, and an override gives it to the trimmed log, whose leader finds the objects again.
+The script is `tiers::a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know`.
+
+**What it does not cover** is the seed itself. There the partition had moved to other brokers altogether, so the old metadata gave the election no reason to wait for them. To the old replicas that history is the same as a plain blackout.
+Only waiting for every broker of the cluster could tell the two apart. Without tiering, such records are set aside with an alarm. With it, the alarm is raised, and they stay in the object store.
+[The guide](../../docs/tiered-storage.md) now says so, and in just that case the check demands the alarm and the object, where it had demanded that they be served.
