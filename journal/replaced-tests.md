@@ -693,7 +693,8 @@ An independent check read both changes, and found every demand and limit as it w
 
 ## Leaps of the clocks
 
-The author listed these. An independent check found the first justified, and gave no verdict on the others.
+The author listed these. An independent check found the first justified. A later one read `f6ec97f5`. The second was a unit test of a rule that was reversed. The third is as strict: both old stories kept their assertions and became tests that must pass,
+the first with no grace, and the expected failure became a harder story.
 
 | Test | Change, and why |
 |---|---|
@@ -751,7 +752,7 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bugs/abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
 | `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Fair, says an independent check: the writes under way may be stored. |
 | `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. As strict, says an independent check, though another wording would pass unseen. |
-| `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
+| `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. That changes no fault and no demand. |
 
 ## The census, and overdue writes
 
@@ -979,7 +980,7 @@ An independent check gave these verdicts, by reading.
 | The seeds' audit of expiry | A tiered topic has 45 s on top of its retention, where others have 10 s, since the store may have failed and be waited for. | As strict for every other topic. For tiered ones it is **wider than its reason:** it holds even if the run never harmed the store. It excuses only a late deletion. |
 | The model of tiers | It [excepts two cases](tiered-storage.md): after a rollback and a loss an object may be kept and called missing, and a garbled upload beside an old deletion may raise a false alarm. The second exception now outlasts an election. | **Weaker** than the property as first written. These are limits of the design, and no mistake of the model. Neither excuses a deletion of the only copy, or a wrong record. The second is tied to two faults of the run, and no longer to their order. |
 | The model's size | All stories but that of a deposed leader went from three offsets to two, and the rollback from one upload to two. Three of them remain at three offsets, as `#[ignore]`. | **Smaller in CI,** and run at the old size only by hand. |
-| The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. Nobody else has checked that. |
+| The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. As strict, says a later one, by reading: only the setting-up differs, and all 100 records must now be cold, where 90 had to be. |
 | Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
 
 ## Librdkafka's loop restarts after its own hang
@@ -988,8 +989,18 @@ An independent check gave these verdicts, by reading.
 The faults, the limits and the check of every invoice are unchanged.
 
 **Verdict:** an independent reading found that the client's log supports the cause, and that Shoal's quick removal of a fenced broker from Metadata probably widens the race. It found the first form **weaker**: any stall would have
-been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and was not read again.
+been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and a later independent check read it.
+Its excuse is tied to the client's own sign, so it is as strict towards the brokers, unless one of them stalls while such a handle lingers.
 The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
+
+## Before release 0.3.0
+
+An independent check gave these verdicts, by reading the differences.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' search for deleted records | Bytes inside a live batch [had a right checksum by chance](bugs/a-seed-outvotes-a-survivor.md). No header is now tried within a batch that was found. | The test was wrong, and is as strict. A deleted batch cannot lie whole inside a sound one, since the load writes no batch as a value. One whose first 16 bytes are overwritten is still found, and a unit test holds that. |
+| The seeds' story of a reverted machine | It no longer demands the exit if no witness had pinged that run, every holder had left the in-sync set, and the metadata knows of no more frames than the disk has. | The test demanded more than the guarantees, which name just these three ways to notice. It is **weaker** by that case alone, and the records must still be served or set aside. The excuse goes by the brokers' own count of pings, so it would hide witnesses that never ping, but only in runs whose holders were dropped too. |
 
 ## What we learnt
 
