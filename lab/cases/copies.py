@@ -1,6 +1,7 @@
 """A mirror and backups of a cluster that is in use, and fails."""
 
 import itertools
+import os
 import random
 import subprocess
 import threading
@@ -18,7 +19,9 @@ from transactions import begin, committed_values, producer, unless_read
 def second_cluster(cluster):
     (cluster.folder / "second").mkdir()
     second = Cluster(cluster.shoal, cluster.folder / "second")
-    second.environment = {name: value for name, value in cluster.environment.items() if name != "SHOAL_OBJECT_STORE"}
+    second.environment = {
+        name: value for name, value in cluster.environment.items() if name != "SHOAL_OBJECT_STORE"
+    } | os.environ
     second.size, second.seeds = 3, lambda: join_list(map(host, (7, 8, 9)))
     for broker in 7, 8, 9:
         second.harm(broker), second.start(broker)

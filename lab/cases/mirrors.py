@@ -266,3 +266,18 @@ def standby_is_promoted_by_force(cluster):
     if (offset := committed(servers(second))[0]) > 11:
         return f"the group is at {offset}, and would miss records"
     return unless_read(second, "t", ["old"] * 10 + ["new"])
+
+
+@case
+def first_site_is_returned_to(cluster):
+    """M2, M6. The standby takes over, and a group goes on there. The topic is then deleted at the first site, and mirrored back."""
+    second, _ = standby(cluster)
+    commit(servers(cluster), 4), do(second, f"mirror promote --from {addresses(cluster)}")
+    begin(writer := producer(second, "a"), "aborted", "t"), writer.abort_transaction(20)
+    begin(writer, "there", "t"), writer.commit_transaction(20), commit(servers(second), 9)
+    do(cluster, "topic delete t --yes"), mirror(addresses(second), cluster)
+    assert until(30, lambda: "there" in cluster.read("t")), "nothing is copied back"
+    do(cluster, f"mirror promote --from {addresses(second)}")
+    begin(writer := producer(cluster, "a"), "back", "t"), writer.commit_transaction(20)
+    offset = committed(servers(cluster))[0]
+    return offset != 9 and f"the group is at {offset}" or unless_read(cluster, "t", ["old"] * 10 + ["there", "back"])

@@ -5,13 +5,16 @@ import random
 import subprocess
 import time
 
+import tiers
+from confluent_kafka import Producer
 from copies import crash_one, second_cluster
 from doors import PASSWORD, do, enter, locked, login, write
 from mirrors import addresses, commit, committed, everything, unless_equal
 from rig import FAULT, case
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
-from transactions import servers
+from tiers import await_cold, with_store
+from transactions import servers, unless_read
 
 
 def fill(cluster, topic, lines):
@@ -116,3 +119,55 @@ def deleted_topic_is_restored_in_place(cluster):
     offsets = [committed(here, topic)[0] for topic in "tu"]
     wrong = [unless_equal(topic, due[topic], everything(here, topic)) for topic in "tu"]
     return wrong[0] or wrong[1] or offsets != [20, 70] and f"the group is at {offsets}"
+
+
+@case
+def records_outlive_stricter_configs(cluster):
+    """M4. No record would be taken by the configs that its topic has since got. They go to one broker, and from its backup to three."""
+    cluster.grow(3), cluster.create("t"), cluster.create("u")
+    assert all(cluster.write(topic, batch(None, b"v" * 5000, 3, age_s=9000)) for topic in "ttuu")
+    for words in (
+        "topic set t max.message.bytes=1000 message.timestamp.before.max.ms=1000 compression.type=zstd min.insync.replicas=3",
+        "topic set u cleanup.policy=compact message.timestamp.type=LogAppendTime max.decompressed.message.bytes=2000",
+        "settings set default.replication.factor=3 min.insync.replicas=2 message.max.bytes=2000",
+    ):
+        FAULT and do(cluster, words)
+    due = {topic: everything(servers(cluster), topic) for topic in "tu"}
+    for size in 1, 3:
+        do(cluster, f"backup --to {(store := cluster.folder / f'for-{size}')}")
+        brokers = list(cluster.running)
+        cluster.end(*brokers), [cluster.wipe(broker) for broker in brokers]
+        cluster.size = 0
+        cluster.grow(size), do(cluster, f"restore --from {store}")
+        for topic in "tu":
+            if wrong := unless_equal(topic, due[topic], everything(servers(cluster), topic)):
+                return wrong
+    return not cluster.write("t", batch(b"k", b"v")) and "it takes no write"
+
+
+@case
+def restored_producers_hinder_no_new_one(cluster):
+    """M4, P12. Twenty idempotent producers have each written one record. After a restore twenty more write just the same."""
+    cluster.grow(3), cluster.create("t")
+    stamp = int(time.time() * 1000)
+
+    def write_twenty(target):
+        for _ in range(20):
+            writer = Producer({**servers(target), "enable.idempotence": True})
+            writer.produce("t", "same", timestamp=stamp), writer.flush(20)
+
+    write_twenty(cluster), do(cluster, f"backup --to {cluster.folder}/backups")
+    do(second := second_cluster(cluster), f"restore --from {cluster.folder}/backups"), write_twenty(second)
+    return unless_read(second, "t", ["same"] * 40)
+
+
+@case
+def tiered_topic_is_restored_beside_its_source(cluster):
+    """M4, T3. Both clusters and the backups share one store. The source then deletes its topic, and its backup."""
+    store = with_store(cluster, 3)
+    values = tiers.fill(cluster, 0, 100)
+    await_cold(cluster, 90), do(cluster, f"backup --to {store}")
+    os.environ["SHOAL_OBJECT_STORE"] = str(store)
+    do(second := second_cluster(cluster), f"restore --from {store}"), await_cold(second, 90)
+    FAULT and (do(cluster, "topic delete t --yes"), do(cluster, f"backup --to {store} --keep 1"), time.sleep(15))
+    return unless_read(second, "t", values)
