@@ -1,12 +1,15 @@
 """docs/backup.md, followed by an operator."""
 
+import itertools
 import os
 import random
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import tiers
-from confluent_kafka import Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from copies import crash_one, second_cluster
 from doors import PASSWORD, do, enter, locked, login, write
 from mirrors import addresses, commit, committed, everything, unless_equal
@@ -14,7 +17,7 @@ from rig import FAULT, case
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from tiers import await_cold, with_store
-from transactions import servers, unless_read
+from transactions import producer, servers, unless_read
 
 
 def fill(cluster, topic, lines):
@@ -171,3 +174,64 @@ def tiered_topic_is_restored_beside_its_source(cluster):
     do(second := second_cluster(cluster), f"restore --from {store}"), await_cold(second, 90)
     FAULT and (do(cluster, "topic delete t --yes"), do(cluster, f"backup --to {store} --keep 1"), time.sleep(15))
     return unless_read(second, "t", values)
+
+
+def count_in_transactions(cluster, name, over):
+    """The nth commit writes n to t, to u and to its key in `keyed`, and makes n its group's offset."""
+    membership = Consumer({**servers(cluster), "group.id": name}).consumer_group_metadata()
+    settings = {"metadata.recovery.strategy": "none", "linger.ms": 0}
+    writer = producer(cluster, name, **settings)
+    for n in itertools.takewhile(lambda _: not over.is_set(), itertools.count(1)):
+        try:
+            writer.begin_transaction()
+            for topic in "t", "u", "keyed":
+                writer.produce(topic, str(n), name, partition=0 if topic == "keyed" else n % 3)
+            writer.send_offsets_to_transaction([TopicPartition("input", 0, n)], membership)
+            (writer.commit_transaction if n % 5 else writer.abort_transaction)()
+        except KafkaException:
+            writer = producer(cluster, name, **settings)
+
+
+def unless_whole(cluster, names):
+    time.sleep(10)  # What was open is aborted "a few seconds after the restore".
+    read = {topic: everything(servers(cluster), topic).values() for topic in ("t", "u", "keyed")}
+    for name in names:
+        t, u, keyed = (sorted(int(it[2]) for it in records if it[1] == name.encode()) for records in read.values())
+        (offset,) = Consumer({**servers(cluster), "group.id": name}).committed([TopicPartition("input", 0)], 30)
+        if t != u or not t[-1:] == keyed[-1:] == [offset.offset]:
+            return f"{name} ends with {t[-2:]} in t, {u[-2:]} in u, {keyed[-1:]} at its key, and offset {offset.offset}"
+
+
+@case
+def backups_hold_whole_transactions(cluster):
+    """M8. Six producers commit without a pause, also to a topic that is compacted at once. Two backups run together, while a broker crashes."""
+    (
+        cluster.grow(3),
+        cluster.create("t", "--partitions 3"),
+        cluster.create("u", "--partitions 3"),
+        cluster.create("input"),
+    )
+    cluster.create(
+        "keyed", "--partitions 1 --set cleanup.policy=compact --set segment.bytes=2000 --set max.compaction.lag.ms=1000"
+    )
+    cluster.cli("produce input", "x\n" * 100_000)
+    second, over, names = second_cluster(cluster), threading.Event(), "abcdef"
+    for name in names:
+        threading.Thread(target=count_in_transactions, args=(cluster, name, over), daemon=True).start()
+    assert until(40, lambda: len(cluster.read("t")) > 300)
+    for turn in range(4):
+        with ThreadPoolExecutor() as pool:
+            FAULT and turn and pool.submit(crash_one, cluster)
+            made = list(
+                pool.map(lambda it: cluster.cli(f"backup --to {cluster.folder}/backups-{it}", seconds=120), (0, 1))
+            )
+        if made[turn % 2].returncode or "in part" in made[turn % 2].stderr + made[turn % 2].stdout:
+            return f"backup {turn} says: {made[turn % 2].stderr}"
+        do(second, f"restore --from {cluster.folder}/backups-{turn % 2}")
+        if wrong := unless_whole(second, names):
+            return f"in backup {turn}, {wrong}"
+        for words in (
+            *(f"topic delete {it}" for it in ("t", "u", "keyed", "input")),
+            *(f"group delete {it}" for it in names),
+        ):
+            second.cli(f"{words} --yes")
