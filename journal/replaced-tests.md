@@ -987,8 +987,8 @@ Two of these were then made stricter. No product code changed for that.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The seeds' audits of expiry and of trimming | The 45 s now count from the last job that met a troubled store. Otherwise a tiered topic has the 10 s of any other. | Not yet checked apart. |
-| The model of tiers | Each exception is now of single offsets, where it was of the whole state. A lost object excuses only its own. After a rollback and a loss, the store must have a sound object with that very record, which does not fit the log. A garbled upload excuses only offsets that it holds and that had been deleted. The start may never pass what was not deleted. | Not yet checked apart. |
+| The seeds' audits of expiry and of trimming | The 45 s now count from the last job that met a troubled store. Otherwise a tiered topic has the 10 s of any other. | Stricter: the allowance is never more than it was, and is tied to the run's own fault. (An independent check, by reading.) |
+| The model of tiers | Each exception is now of single offsets, where it was of the whole state. A lost object excuses only its own. After a rollback and a loss, the store must have a sound object with that very record, which does not fit the log. A garbled upload excuses only offsets that it holds and that had been deleted. The start may never pass what was not deleted. | Stricter: each new excuse implies an old one. (An independent check, by reading.) |
 
 ## Librdkafka's loop restarts after its own hang
 
@@ -1008,6 +1008,9 @@ An independent check gave these verdicts, by reading the differences.
 |---|---|---|
 | The seeds' search for deleted records | Bytes inside a live batch [had a right checksum by chance](bugs/a-seed-outvotes-a-survivor.md). No header is now tried within a batch that was found. | The test was wrong, and is as strict. A deleted batch cannot lie whole inside a sound one, since the load writes no batch as a value. One whose first 16 bytes are overwritten is still found, and a unit test holds that. |
 | The seeds' story of a reverted machine | It no longer demands the exit if no witness had pinged that run, every holder had left the in-sync set, and the metadata knows of no more frames than the disk has. | The test demanded more than the guarantees, which name just these three ways to notice. It is **weaker** by that case alone, and the records must still be served or set aside. The excuse goes by the brokers' own count of pings, so it would hide witnesses that never ping, but only in runs whose holders were dropped too. |
+| The three tests of `stock_clients` | On two shared cores, 168 clients waited for the processor, and one had not begun after 120 s. Under eight cores the libraries now take turns. | From eight cores on, as in CI, nothing changes. Below that each client has the same fault and limit, but **the brokers free a quarter as many at once.** It is a lighter load there, and says nothing of 168 clients on two cores. |
+| `rebuilds` | A power cut a second after a full disk brought the filler back, since its removal had not been synced. That disk then stayed full. The removal is now synced. | Changed by the independent check. NOT YET JUDGED |
+| The audit's probe of old and new records | It tossed a coin between the first record and the newest. On a slow machine it once asked for the first ten times running, for 19 s, and `full_disks_serve_reads` blamed the broker. It now alternates. | Changed by the independent check. NOT YET JUDGED |
 
 ## What we learnt
 

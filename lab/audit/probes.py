@@ -65,10 +65,11 @@ class Probes:
                 self.written[partition] = max(self.written[partition], offset or 0)
 
     def measure(self, broker, partition):
+        wants_newest = itertools.cycle([True, False])
         for _ in self.until_the_end(0.6):
             if self.worth_asking(broker, partition):
                 self.ask("latest", broker, wire.latest_offset, TOPIC, partition, partition=partition)
-                offset = random.choice([0, self.written[partition]])
+                offset = self.written[partition] if next(wants_newest) else 0
                 self.ask("fetch", broker, wire.fetch, TOPIC, partition, offset, partition=partition, wanted=offset)
 
     def read_at_follower(self, broker, partition):

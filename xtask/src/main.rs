@@ -29,7 +29,8 @@ name a task:
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
-                               (first `--tested` if the suite has passed, and `--share K/N` to divide them among N runs)
+                               (first `--tested` if the suite has passed, or `--compile` to do only that;
+                               then `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)

@@ -27,6 +27,9 @@ fn every_planted_bug_still_fits() {
         let mut apply = Command::new("git");
         apply.args(["apply", "--check", "--unidiff-zero"]).arg(&patch).current_dir(root());
         assert!(apply.status().unwrap().success(), "bring {} up to date", patch.display());
+        let text = fs::read_to_string(&patch).unwrap();
+        let only_adds = text.lines().any(|line| line.starts_with("@@ -") && line.contains(",0 +"));
+        assert!(!only_adds, "a hunk of {} fits anywhere, so let it replace a line", patch.display());
     }
 }
 

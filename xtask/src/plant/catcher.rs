@@ -115,6 +115,12 @@ fn fuzzer_findings(scratch: &Path, arguments: &str) -> Result<Vec<String>> {
     Ok(found.then(|| format!("fuzz {}", trouble.unwrap_or(arguments))).into_iter().collect())
 }
 
+/// Checks the package that the file belongs to.
+pub fn compile(scratch: &Path, file: &Path) -> Result<()> {
+    let mut check = in_scratch(scratch, "check --quiet --message-format short");
+    stdout_of(check.current_dir(file.with_file_name(""))).map(drop)
+}
+
 fn in_scratch(scratch: &Path, arguments: &str) -> Command {
     let mut command = cargo(arguments);
     command.current_dir(scratch).env("CARGO_TARGET_DIR", scratch.join("target"));

@@ -13,7 +13,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use self::catcher::Catcher;
+use self::catcher::{Catcher, compile};
 use crate::root;
 
 const BUGS: &str = "testing/planted";
@@ -21,14 +21,23 @@ const SCRATCH: &str = "target/plant";
 const CLIENTS: [&str; 7] =
     ["last-release", "s3-server", "go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Whole,
+    Tested,
+    Compile,
+}
+
 /// With no names, plants every bug. `--share K/N` takes every Nth of them from the Kth on, in a scratch copy of its own.
 /// Before that, `--tested` says that the suite has passed on this tree, so no catcher is first run without a bug.
+/// In its place, `--compile` only sees that each bug compiles, since a patch without context may apply in the wrong place.
 ///
 /// Whatever goes wrong with one bug is reported at the end, and the others are still tried.
 pub fn plant(arguments: &[String]) -> Result<()> {
-    let (is_tested, arguments) = match arguments {
-        [flag, rest @ ..] if flag == "--tested" => (true, rest),
-        all => (false, all),
+    let (mode, arguments) = match arguments {
+        [flag, rest @ ..] if flag == "--tested" => (Mode::Tested, rest),
+        [flag, rest @ ..] if flag == "--compile" => (Mode::Compile, rest),
+        all => (Mode::Whole, all),
     };
     let ((share, shares), names) = match arguments {
         [flag, share, names @ ..] if flag == "--share" => (parse_share(share)?, names),
@@ -42,7 +51,7 @@ pub fn plant(arguments: &[String]) -> Result<()> {
     let (mut sound, mut failures, mut caught) = (BTreeSet::new(), Vec::new(), 0);
     for name in names.iter().skip(share - 1).step_by(shares) {
         println!("{name}");
-        match try_bug(&scratch, name, is_tested, &mut sound) {
+        match try_bug(&scratch, name, mode, &mut sound) {
             Ok(()) => caught += 1,
             Err(why) => {
                 println!("    NOT CAUGHT: {why:#}");
@@ -50,7 +59,8 @@ pub fn plant(arguments: &[String]) -> Result<()> {
             }
         }
     }
-    println!("{caught} of {} bugs were caught", caught + failures.len());
+    let success = if mode == Mode::Compile { "compile" } else { "were caught" };
+    println!("{caught} of {} bugs {success}", caught + failures.len());
     ensure!(failures.is_empty(), "not caught: {}", failures.join(" "));
     Ok(())
 }
@@ -61,13 +71,13 @@ fn parse_share(text: &str) -> Result<(usize, usize)> {
 }
 
 /// `sound` holds the catchers that have been seen to pass with no bug planted.
-fn try_bug(scratch: &Path, name: &str, is_tested: bool, sound: &mut BTreeSet<Catcher>) -> Result<()> {
+fn try_bug(scratch: &Path, name: &str, mode: Mode, sound: &mut BTreeSet<Catcher>) -> Result<()> {
     let file = format!("{BUGS}/{name}.patch");
     let patch = fs::read_to_string(root().join(&file)).with_context(|| format!("cannot read {file}"))?;
     apply(scratch, &file, &["--check"]).with_context(|| format!("bring {file} up to date"))?;
     let catchers = Catcher::named_in(&patch).with_context(|| format!("in {file}"))?;
     for catcher in &catchers {
-        if !is_tested && !sound.contains(catcher) {
+        if mode == Mode::Whole && !sound.contains(catcher) {
             let findings = catcher.hunt(scratch)?;
             ensure!(findings.is_empty(), "{catcher} fails with no bug planted:\n{}", findings.join("\n"));
             sound.insert(catcher.clone());
@@ -76,9 +86,13 @@ fn try_bug(scratch: &Path, name: &str, is_tested: bool, sound: &mut BTreeSet<Cat
 
     let originals = files_changed_by(scratch, &patch)?;
     apply(scratch, &file, &[])?;
-    let hunts = Vec::from_iter(catchers.iter().map(|catcher| catcher.hunt(scratch)));
+    let (compiled, hunts) = match mode {
+        Mode::Compile => (originals.iter().try_for_each(|(file, _)| compile(scratch, file)), Vec::new()),
+        _ => (Ok(()), Vec::from_iter(catchers.iter().map(|catcher| catcher.hunt(scratch)))),
+    };
     // Reversing the patch would put a deleted line back by its number, which may be out of date.
     originals.into_iter().try_for_each(|(file, bytes)| fs::write(file, bytes))?;
+    compiled?;
     let mut missed = Vec::new();
     for (catcher, findings) in catchers.iter().zip(hunts) {
         let findings = findings.with_context(|| format!("cannot try {catcher}"))?;
