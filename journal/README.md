@@ -144,4 +144,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
+- [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
