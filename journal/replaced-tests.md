@@ -1011,6 +1011,7 @@ An independent check gave these verdicts, by reading the differences.
 | The three tests of `stock_clients` | On two shared cores, 168 clients waited for the processor, and one had not begun after 120 s. Under eight cores the libraries now take turns. | From eight cores on, as in CI, nothing changes. Below that each client has the same fault and limit, but **the brokers free a quarter as many at once.** It is a lighter load there, and says nothing of 168 clients on two cores. |
 | `rebuilds` | A power cut a second after a full disk brought the filler back, since its removal had not been synced. That disk then stayed full. The removal is now synced. | Changed by the independent check. NOT YET JUDGED |
 | The audit's probe of old and new records | It tossed a coin between the first record and the newest. On a slow machine it once asked for the first ten times running, for 19 s, and `full_disks_serve_reads` blamed the broker. It now alternates. | Changed by the independent check. NOT YET JUDGED |
+| `consumers_change_only_their_address_and_miss_and_repeat_nothing` | Kafka itself once served only part of a transaction that it had been committing when the test killed it. Up to 20 payments that Kafka does not serve are no longer expected of the copy. | The test blamed Shoal for its source. As strict towards the mirror: the excuse comes from kcat at Kafka, without Shoal, and all that Kafka serves is still due, once. The cause is the author's account. |
 
 ## What we learnt
 
