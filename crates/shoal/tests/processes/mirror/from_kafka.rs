@@ -1,5 +1,6 @@
 //! A team moves from a running Apache Kafka, as docs/coming-from-kafka.md says.
 
+use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::{fs, io, thread};
@@ -100,6 +101,21 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 
+    // Kafka can tear the transaction that it is committing when it is killed. Nobody can read what it has lost so.
+    let login = format!(
+        "-X sasl.mechanism=SCRAM-SHA-256 -X sasl.username=admin -X sasl.password={}",
+        Kafka::PASSWORD
+    );
+    let payments = terminal.run(&format!(
+        "kcat -b $SHOAL_FROM -X security.protocol=SASL_PLAINTEXT {login} -Ceqt payments -f '%t %p %o %s\\n'"
+    ));
+    let payments = BTreeSet::from_iter(payments.lines());
+    let (torn, kept): (Vec<_>, _) = producer
+        .told("wrote")
+        .into_iter()
+        .partition(|it| it.starts_with("payments ") && !payments.contains(&**it));
+    assert!(torn.len() <= 20, "Kafka lacks more than one transaction: {torn:?}");
+
     drop(kafka);
     *name.lock().unwrap() = cluster.layout().address(0).to_string();
     fs::remove_file(folder.join("pause")).unwrap();
@@ -110,7 +126,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     new_producer.stop();
     lingerer.stop();
 
-    let written = [&producer, &new_producer, &lingerer].map(|it| it.told("wrote")).concat();
+    let written = [kept, new_producer.told("wrote"), lingerer.told("wrote")].concat();
     let read = |new_consumer: &Application| [consumer.told("read"), new_consumer.told("read")].concat();
     eventually("the group's last record", || read(&new_consumer).len() >= written.len());
     new_consumer.stop();
