@@ -1,7 +1,7 @@
 // The applications of a team that moves to another cluster. They print what they have written and read, for
 // `processes/mirror` to compare.
 //
-//   java Mover.java BOOTSTRAP USER PASSWORD seed | produce STOP-FILE | consume STOP-FILE | linger STOP-FILE PAUSE-FILE
+//   java Mover.java BOOTSTRAP USER PASSWORD seed | survey | produce STOP-FILE | consume STOP-FILE | linger STOP-FILE PAUSE-FILE
 
 import java.nio.file.*;
 import java.time.Duration;
@@ -28,6 +28,7 @@ public class Mover {
                 + args[1] + "\" password=\"" + args[2] + "\";");
         switch (args[3]) {
             case "seed" -> seed();
+            case "survey" -> survey();
             case "produce" -> produce(Path.of(args[4]));
             case "consume" -> consume(Path.of(args[4]));
             case "linger" -> linger(Path.of(args[4]), Path.of(args[5]));
@@ -154,10 +155,23 @@ public class Mover {
                 tell("wrote", place.topic(), place.partition(), place.offset(), value);
                 consumer.poll(Duration.ofMillis(50)).forEach(it -> tell("read", it.topic(), it.partition(), it.offset(), it.value()));
             }
-            var ends = consumer.endOffsets(partitions);
-            while (partitions.stream().anyMatch(it -> consumer.position(it) < ends.get(it))) {
-                consumer.poll(Duration.ofMillis(50)).forEach(it -> tell("read", it.topic(), it.partition(), it.offset(), it.value()));
-            }
+            readToEnd(consumer, partitions);
+        }
+    }
+
+    /** Reads every committed payment. */
+    static void survey() {
+        try (var consumer = consumer("isolation.level", "read_committed", "auto.offset.reset", "earliest")) {
+            var partitions = consumer.partitionsFor("payments").stream().map(it -> new TopicPartition(it.topic(), it.partition())).toList();
+            consumer.assign(partitions);
+            readToEnd(consumer, partitions);
+        }
+    }
+
+    static void readToEnd(KafkaConsumer<String, String> consumer, List<TopicPartition> partitions) {
+        var ends = consumer.endOffsets(partitions);
+        while (partitions.stream().anyMatch(it -> consumer.position(it) < ends.get(it))) {
+            consumer.poll(Duration.ofMillis(50)).forEach(it -> tell("read", it.topic(), it.partition(), it.offset(), it.value()));
         }
     }
 }

@@ -102,18 +102,13 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 
     // Kafka can tear the transaction that it is committing when it is killed. Nobody can read what it has lost so.
-    let login = format!(
-        "-X sasl.mechanism=SCRAM-SHA-256 -X sasl.username=admin -X sasl.password={}",
-        Kafka::PASSWORD
-    );
-    let payments = terminal.run(&format!(
-        "kcat -b $SHOAL_FROM -X security.protocol=SASL_PLAINTEXT {login} -Ceqt payments -f '%t %p %o %s\\n'"
-    ));
-    let payments = BTreeSet::from_iter(payments.lines());
+    let mut survey = Application::start(&folder, "survey", &kafka.address);
+    survey.stop();
+    let payments = BTreeSet::from_iter(survey.told("read"));
     let (torn, kept): (Vec<_>, _) = producer
         .told("wrote")
         .into_iter()
-        .partition(|it| it.starts_with("payments ") && !payments.contains(&**it));
+        .partition(|it| it.starts_with("payments ") && !payments.contains(it));
     assert!(torn.len() <= 20, "Kafka lacks more than one transaction: {torn:?}");
 
     drop(kafka);
