@@ -52,3 +52,18 @@ A case marked `luck` may still hold, since its bug depends on timing, but it may
 
 The audit fails when a check has had no cases, so a short run could never pass. `--short` judges the 21 checks of records, commits and the
 order of changes, each of which must have had cases. It leaves the promises of time to the long run.
+
+## On two cores
+
+The tests on a real clock of `757a416d` ran in three parts, each held to two cores, on a machine with a load of 70 to 170 besides. They had several times the scheduler's weight of that load, so the two cores were mostly theirs.
+Together they took 86 minutes, and 460 of 465 passed. The tests on a simulated clock were left out, since their verdicts cannot depend on the cores.
+
+| Failure | Cause | Afterwards, on two cores |
+|---|---|---|
+| The three of `stock_clients` | The rig gives half of the cores to the load, so 168 clients shared one. One never began, and Sarama waited up to 13.2 s of the 10 allowed. | Below eight cores the four libraries take turns. All three pass, in 501 s. |
+| `audit` | Our own mistake: starting another part emptied its folder. | It passes unchanged. |
+| `mirror::from_kafka::consumers_change_only…` | Kafka 4.4 itself tore a transaction. See below. | It compares with what Kafka serves. |
+
+The last looked like a loss of the mirror's: 20 committed payments were never read. But the consumer had passed over them while it still read from Kafka. The test kills Kafka once, and Kafka's own segment had no marker
+between that transaction and the producer's next, which was aborted. Kafka's sender of markers had failed to connect just after the restart. We infer that the next transaction got in first.
+Our first mend excused only payments that Kafka lacked. The very next run met the other direction: an aborted transaction had no marker, and was committed with the next. So it happened in two runs of two on two cores, and we had never seen it on 32.

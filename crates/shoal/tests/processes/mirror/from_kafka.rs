@@ -101,15 +101,15 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 
-    // Kafka can tear the transaction that it is committing when it is killed. Nobody can read what it has lost so.
+    // If Kafka is killed while it ends a transaction, that may get the next one's outcome. The copy must show what Kafka shows.
     let mut survey = Application::start(&folder, "survey", &kafka.address);
     survey.stop();
     let payments = BTreeSet::from_iter(survey.told("read"));
-    let (torn, kept): (Vec<_>, _) = producer
-        .told("wrote")
-        .into_iter()
-        .partition(|it| it.starts_with("payments ") && !payments.contains(it));
-    assert!(torn.len() <= 20, "Kafka lacks more than one transaction: {torn:?}");
+    let (paid, orders): (BTreeSet<_>, _) =
+        producer.told("wrote").into_iter().partition(|it| it.starts_with("payments "));
+    let torn = Vec::from_iter(paid.symmetric_difference(&payments));
+    assert!(torn.len() <= 20, "Kafka has more than one transaction wrong: {torn:?}");
+    let kept = Vec::from_iter(orders.into_iter().chain(payments));
 
     drop(kafka);
     *name.lock().unwrap() = cluster.layout().address(0).to_string();

@@ -14,3 +14,8 @@ for what in topic group user acl quota; do
     shoal $what list
 done
 SHOAL_USER=ann SHOAL_PASSWORD=anns-password shoal consume plain -p 0 -n 1 | cksum
+# Folders have transactions from format 10 on.
+if [[ $(shoal topic list) = *billed* ]]; then
+    shoal consume billed
+    shoal consume billed --uncommitted
+fi

@@ -1,6 +1,6 @@
 #!/bin/bash
 # make.sh OLD-SHOAL NAME writes NAME.tar.gz: the folder of a broker that was killed, and what `look.sh` showed before that.
-# The folder has segments, a shared file, a compacted log, a checkpoint, and frames behind it. Nothing in it ever expires.
+# The folder has segments, a shared file, a compacted log, transactions, a checkpoint, and frames behind it. Nothing in it ever expires.
 set -e
 here=$(realpath "$(dirname "$0")") work=$(mktemp -d)
 ln -s "$(realpath "$1")" "$work/shoal"
@@ -13,6 +13,7 @@ shoal topic create plain -p 2 --set retention.ms=-1
 shoal topic create large -p 2 --set retention.ms=-1
 shoal topic create keyed -p 1 --set cleanup.policy=compact --set segment.ms=1000
 shoal topic create gone -p 1
+shoal topic create billed -p 1 --set retention.ms=-1
 echo anns-password | shoal user set ann
 shoal acl allow ann read --topic plain
 shoal quota set --for-user ann --produce 1000000
@@ -22,6 +23,7 @@ for round in 1 2; do
         seq -f %0100000g $((round == 1 ? 20 : 2)) | shoal produce large -p $partition
     done
     for value in 1 2 3; do seq -f "%g=$round$value" $((10 - 3 * round)) | shoal produce keyed -s = && sleep 2; done
+    PYTHONPATH=$here/../../../../../target/python-client python3 "$here/transact.py" $round
     if [ $round = 1 ]; then
         echo a | shoal produce gone
         shoal topic delete gone --yes
