@@ -10,6 +10,7 @@ use shoal_node::tier::{Job, MOST_JOBS, ObjectStore};
 
 use crate::events::Mailbox;
 use crate::mail::DataMail;
+use crate::process;
 use crate::workers::Workers;
 
 pub struct ObjectStoreLane {
@@ -28,7 +29,11 @@ impl ObjectStoreLane {
 
     pub fn run(&self, job: Job) {
         let (store, done) = (self.store.clone(), self.done.clone());
-        self.workers.run(move || done.send(DataMail::Input(DataInput::ObjectStore(job.run(&store)))));
+        self.workers.run(move || {
+            // After an outage, uploads would take every core from the writers.
+            process::lower_thread_priority();
+            done.send(DataMail::Input(DataInput::ObjectStore(job.run(&store))));
+        });
     }
 }
 

@@ -37,6 +37,8 @@ fn fill(cluster: &Cluster, topic: &str, partitions: i32, records: usize, local_m
         records / 10_000
     );
     cluster.shell(&format!("for p in $(seq 0 {}); do {write} -p $p & done; wait", partitions - 1));
+    let described = cluster.shell(&format!("shoal topic describe {topic}"));
+    assert_eq!(described.matches(&format!(" {records}\n")).count(), partitions as usize, "{described}");
     let uploaded =
         || total(cluster, "shoal_not_uploaded_bytes") < (partitions as u64 * local_mb.max(4)) << 19;
     sleep(Duration::from_secs(3));
