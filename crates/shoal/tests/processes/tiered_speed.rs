@@ -74,35 +74,39 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[test]
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
+    /// In each round all is well, the store is away, its backlog is uploaded, and a consumer replays.
+    const SECONDS: [u64; 5] = [0, 12, 72, 80, 92];
+    const ROUNDS: [u64; 3] = [12, 104, 196];
     let (s3, cluster) = start();
-    fill(&cluster, "old", 12, 200_000, 0);
+    fill(&cluster, "old", 12, 120_000, 0);
     s3.set_weather(FAR);
     // The load writes 100,000 records of 240 bytes a second.
     cluster.shell("shoal quota set --for-client replay --consume 16000000");
-    let words = "bench --rate 100000 --warm-up 5 --seconds 150 --during 0-15,20-40,40-100,100-120,125-150";
-    // Whatever else the machine does then shows in a cluster without a store too.
-    let control = Cluster::of(3);
-    let [mut bench, mut control_bench] = [&cluster, &control].map(|it| start_bench(it, words));
-    let began = Instant::now() + Duration::from_secs(5);
+    let parts = ROUNDS
+        .iter()
+        .flat_map(|at| SECONDS.windows(2).map(move |it| format!(",{}-{}", at + it[0], at + it[1])));
+    let words =
+        format!("bench --rate 100000 --warm-up 5 --seconds 288 --during 0-10{}", String::from_iter(parts));
+    let (mut bench, began) = (start_bench(&cluster, &words), Instant::now() + Duration::from_secs(5));
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
-    at(15);
-    let set = "remote.storage.enable=true local.retention.ms=60000";
-    configure_bench(&cluster, set);
-    at(40);
-    s3.set_weather(Weather::Silent);
-    at(100);
-    s3.set_weather(FAR);
-    at(122);
-    let _consumer = replay(&cluster, "replay", "-t old");
-    at(125);
-    let downloaded = total(&cluster, "shoal_downloaded_bytes_total");
-    at(150);
-    let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) as f64 / MB / 25.0;
-    println!(
-        "not tiered; tiered; the store is away; it is back; a replay of {rate:.0} MB/s\n{}",
-        bench.succeeds()
-    );
-    println!("the same load on a cluster without a store\n{}", control_bench.succeeds());
+    at(10);
+    configure_bench(&cluster, "remote.storage.enable=true local.retention.ms=20000");
+    for round in ROUNDS {
+        at(round + SECONDS[1]);
+        s3.set_weather(Weather::Silent);
+        at(round + SECONDS[2]);
+        let backlog = total(&cluster, "shoal_not_uploaded_bytes");
+        s3.set_weather(FAR);
+        at(round + SECONDS[3]);
+        let (left, downloaded) =
+            (total(&cluster, "shoal_not_uploaded_bytes"), total(&cluster, "shoal_downloaded_bytes_total"));
+        let _consumer = replay(&cluster, "replay", "-t old");
+        at(round + SECONDS[4]);
+        let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) / (SECONDS[4] - SECONDS[3]);
+        let [backlog, left, rate] = [backlog, left, rate].map(|bytes| bytes / MB as u64);
+        println!("the backlog fell from {backlog} to {left} MB; the replay read {rate} MB/s");
+    }
+    println!("not tiered, and then three times: well, away, back, a replay\n{}", bench.succeeds());
 }
 
 #[test]

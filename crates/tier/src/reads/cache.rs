@@ -12,7 +12,7 @@ use crate::listing::Listing;
 use crate::name::Name;
 use crate::object::Block;
 
-pub const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 128 << 20, 256 << 10);
+pub const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 256 << 20, 256 << 10);
 /// What a slot counts for at least, which bounds their number.
 pub const SMALLEST: usize = 2 << 10;
 const LINGER: Duration = Duration::from_secs(10);

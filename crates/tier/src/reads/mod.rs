@@ -296,11 +296,14 @@ impl Reads {
             return;
         }
         self.cache.note_passed(place.id, from..next);
+        if next >= place.log.start() {
+            self.streams.remove(&key);
+        }
         let window = (2 * earlier).min(ROOM.get() / AHEAD_SHARE.max(2 * self.streams.len()));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
             if ahead >= window || offset >= place.log.start() {
-                return;
+                break;
             }
             let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / 8)) {
                 Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
@@ -317,6 +320,16 @@ impl Reads {
                 _ => return,
             };
             (offset, ahead) = (until, ahead + bytes.max(SMALLEST));
+        }
+        // Otherwise no block could be asked for while the next object's index is on its way.
+        if window > 0
+            && let Some((Range { end, .. }, _)) = self.cache.get(place.now, place.id, Kind::Index, offset - 1)
+            && end < place.log.start()
+            && let Step::Needs(load, _) = self.step(place, end, None, 0)
+            && load.kind() != Kind::Block
+            && self.loads.have_room_to_spare(&self.cache)
+        {
+            self.loads.ask(place.now, load);
         }
     }
 
