@@ -75,8 +75,8 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
     /// In each round all is well, the store is away, its backlog is uploaded, and a consumer replays.
-    const SECONDS: [u64; 5] = [0, 12, 72, 80, 92];
-    const ROUNDS: [u64; 3] = [12, 104, 196];
+    const SECONDS: [u64; 5] = [0, 10, 70, 76, 86];
+    const ROUNDS: [u64; 3] = [12, 98, 184];
     let (s3, cluster) = start();
     fill(&cluster, "old", 12, 120_000, 0);
     s3.set_weather(FAR);
@@ -86,7 +86,7 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
         .iter()
         .flat_map(|at| SECONDS.windows(2).map(move |it| format!(",{}-{}", at + it[0], at + it[1])));
     let words =
-        format!("bench --rate 100000 --warm-up 5 --seconds 288 --during 0-10{}", String::from_iter(parts));
+        format!("bench --rate 100000 --warm-up 5 --seconds 270 --during 0-10{}", String::from_iter(parts));
     let (mut bench, began) = (start_bench(&cluster, &words), Instant::now() + Duration::from_secs(5));
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
     at(10);
@@ -116,10 +116,15 @@ fn replays_with_30_ms_for_each_request() {
     fill(&cluster, "one", 1, 2_000_000, 0);
     fill(&cluster, "many", 12, 400_000, 0);
     s3.set_weather(FAR);
+    (0..3).for_each(|_| time_replays(&s3, &cluster));
+}
+
+fn time_replays(s3: &S3, cluster: &Cluster) {
+    cluster.shell(&format!("cd {} && rm -f one.log many*.log java.log", cluster.folder.join("").display()));
     let expect = |consumer: &mut Process, records| {
         assert!(consumer.succeeds().lines().map(|it| it.parse::<usize>().unwrap()).eq(0..records));
     };
-    let (began, mut consumer) = (Instant::now(), replay(&cluster, "one", "-t one"));
+    let (began, mut consumer) = (Instant::now(), replay(cluster, "one", "-t one"));
     consumer.await_exit(began + PATIENCE);
     println!("librdkafka, one partition: {} MB/s", mb_a_second(2_000_000, began));
     expect(&mut consumer, 2_000_000);
@@ -134,16 +139,16 @@ fn replays_with_30_ms_for_each_request() {
         report.lines().rfind(|it| it.contains(", 2000000, ")).unwrap().split(", ").nth(8).unwrap()
     );
 
-    let (began, before) = (Instant::now(), total(&cluster, "shoal_downloaded_bytes_total"));
+    let (began, before) = (Instant::now(), total(cluster, "shoal_downloaded_bytes_total"));
     let mut consumers =
-        Vec::from_iter((0..12).map(|it| replay(&cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
+        Vec::from_iter((0..12).map(|it| replay(cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
     consumers.iter_mut().for_each(|it| _ = it.await_exit(began + PATIENCE));
     println!("twelve consumers: {} MB/s", mb_a_second(4_800_000, began));
     consumers.iter_mut().for_each(|it| expect(it, 400_000));
     sleep(Duration::from_secs(1));
     println!(
         "read for each byte served: {:.2}",
-        (total(&cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
+        (total(cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
     );
 
     // Three clients, as the brokers are, each with as many requests under way as a broker may have.
