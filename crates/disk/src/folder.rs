@@ -199,8 +199,8 @@ impl Disk for FolderDisk {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
-    fn note_writers(&self) {
-        self.turns.note_writers();
+    fn for_writers(&self, bytes: usize, sync: &mut dyn FnMut()) {
+        self.turns.time_sync(bytes, sync);
     }
 
     fn memo(&self) -> Vec<u8> {

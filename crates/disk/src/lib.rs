@@ -5,6 +5,7 @@
 
 mod blocks;
 mod closings;
+mod depth;
 mod folder;
 mod format;
 mod memo;
@@ -39,8 +40,10 @@ pub trait Disk: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// Writers wait for this disk's syncs, so for a while old data must [take turns](File::take_turn).
-    fn note_writers(&self) {}
+    /// Runs a sync of so many bytes, for which writers wait. For a while old data must then [take turns](File::take_turn).
+    fn for_writers(&self, _bytes: usize, sync: &mut dyn FnMut()) {
+        sync();
+    }
 
     /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
     fn memo(&self) -> Vec<u8>;

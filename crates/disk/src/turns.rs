@@ -6,10 +6,10 @@
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-/// The most that one turn moves.
-const TURN_BYTES: usize = 256 << 10;
-/// No turn begins while so much is at the device. With two turns, the device works on one while the other is copied.
-const AT_THE_DEVICE: usize = 2 * TURN_BYTES;
+use crate::depth::Depth;
+
+/// A greater depth is shared by two turns, so that the device works on one while the other is copied.
+const WORTH_A_TURN: usize = 256 << 10;
 /// After so long without a write, nobody can suffer.
 const IDLE: Duration = Duration::from_secs(1);
 /// If no turn has ended in this time, those under way are stuck, as on a bad block. They must not stop all others.
@@ -23,9 +23,11 @@ pub(crate) struct Turns {
 
 #[derive(Default)]
 struct State {
-    last_write: Option<Instant>,
+    depth: Depth,
+    last_sync: Option<Instant>,
+    /// Of the turns under way.
     bytes: usize,
-    ended: u64,
+    last_end: Option<Instant>,
 }
 
 /// Leave to read or write so many bytes, until it is dropped.
@@ -35,25 +37,27 @@ pub struct Turn<'a> {
 }
 
 impl Turns {
-    pub fn note_writers(&self) {
-        self.state().last_write = Some(Instant::now());
+    pub fn time_sync(&self, bytes: usize, sync: &mut dyn FnMut()) {
+        let (is_behind_old_data, began) = (self.state().bytes > 0, Instant::now());
+        sync();
+        let (ended, mut state) = (Instant::now(), self.state());
+        state.last_sync = Some(ended);
+        state.depth.note_sync(bytes, ended - began, is_behind_old_data);
     }
 
     pub fn take(&self, wanted: usize) -> Turn<'_> {
         let mut state = self.state();
-        if state.last_write.is_none_or(|at| at.elapsed() >= IDLE) {
+        if state.last_sync.is_none_or(|at| at.elapsed() >= IDLE) {
             return Turn::free(wanted);
         }
-        let mut ended_before = None;
-        while state.bytes >= AT_THE_DEVICE && ended_before.replace(state.ended) != Some(state.ended) {
-            let is_full = |state: &mut State| state.bytes >= AT_THE_DEVICE;
-            state = self
-                .has_room
-                .wait_timeout_while(state, STUCK, is_full)
-                .expect("nothing panics under this lock")
-                .0;
+        let depth = state.depth.bytes();
+        let bytes = wanted.min(depth).min(WORTH_A_TURN.max(depth / 2));
+        let is_full = |state: &mut State| state.bytes + bytes > depth;
+        let mut seen_end = None;
+        while is_full(&mut state) && seen_end.replace(state.last_end) != Some(state.last_end) {
+            let waited = self.has_room.wait_timeout_while(state, STUCK, is_full);
+            state = waited.expect("nothing panics under this lock").0;
         }
-        let bytes = wanted.min(TURN_BYTES);
         state.bytes += bytes;
         Turn { bytes, among: Some(self) }
     }
@@ -78,7 +82,7 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         if let Some(turns) = self.among {
             let mut state = turns.state();
-            (state.bytes, state.ended) = (state.bytes - self.bytes, state.ended + 1);
+            (state.bytes, state.last_end) = (state.bytes - self.bytes, Some(Instant::now()));
             drop(state);
             turns.has_room.notify_one();
         }
@@ -90,15 +94,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn turns_are_few_and_small_only_beside_writers_and_stuck_ones_stop_no_other() {
+    fn turns_are_small_only_beside_writers_and_a_stuck_one_stops_no_other() {
         let turns = Turns::default();
         let free = [(); 3].map(|()| turns.take(1 << 30));
         assert!(free.iter().all(|turn| turn.bytes() == 1 << 30));
 
-        turns.state().last_write = Some(Instant::now() + Duration::from_secs(3600));
-        let stuck = [100, 1 << 30, 1 << 30].map(|wanted| turns.take(wanted));
-        assert_eq!(stuck.each_ref().map(Turn::bytes), [100, TURN_BYTES, TURN_BYTES]);
-        let asked = Instant::now();
+        turns.state().last_sync = Some(Instant::now() + Duration::from_secs(3600));
+        let (stuck, asked) = (turns.take(1 << 30), Instant::now());
+        assert_eq!(stuck.bytes(), Depth::default().bytes());
         drop((turns.take(1), stuck));
         assert!(asked.elapsed() >= STUCK);
         assert_eq!(turns.state().bytes, 0);

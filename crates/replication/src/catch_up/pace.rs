@@ -1,6 +1,6 @@
 //! How fast this broker sends old data: as fast as it can, until its own writers suffer.
 //!
-//! It notes the longest wait of a write in each tenth of a second. The median of those is about the p99, and is far steadier.
+//! It notes the mean wait of the writes in each tenth of a second. The longest would vary by more than the harm that is sought.
 //! An interval that is well above the usual one lowers the rate, and any other raises it. What is usual is learnt whenever
 //! little or nothing is sent, so waits that have grown for another reason hold the rate down only for a moment.
 //!
@@ -17,7 +17,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// What is usual is known from so many intervals, for so long.
 const USUAL_INTERVALS: RangeInclusive<usize> = 5..=25;
 const USUAL_FOR: Duration = Duration::from_secs(60);
-const TOLERATED: f64 = 1.3;
+const TOLERATED: f64 = 1.2;
 /// With these the rate settles where two intervals in five are too slow.
 const RISE: f64 = 1.25;
 const FALL: f64 = 0.7;
@@ -57,7 +57,8 @@ pub struct Pace {
 #[derive(Default)]
 struct Interval {
     began: Moment,
-    longest_wait: Option<Duration>,
+    writes: u32,
+    waited: Duration,
     sent: usize,
     missed: usize,
 }
@@ -84,7 +85,8 @@ impl Debt {
 
 impl Pace {
     pub fn note_wait(&mut self, wait: Duration) {
-        self.interval.longest_wait = self.interval.longest_wait.max(Some(wait));
+        self.interval.writes += 1;
+        self.interval.waited += wait;
     }
 
     /// A follower has fallen so much further behind.
@@ -103,23 +105,23 @@ impl Pace {
         }
     }
 
-    fn judge(&mut self, Interval { began, longest_wait, sent, missed }: Interval) {
+    fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
         let seconds = (self.now - began).as_secs_f64();
         let least = LEAST_RATE.get() as f64 + OUTRUN * missed as f64 / seconds;
         let (first, used) = (FIRST_RATE * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
         let mut suffers = false;
-        if let Some(longest) = longest_wait {
+        if let Some(wait) = waited.checked_div(writes) {
             self.last_write = Some(began);
             if sent == 0 || self.is_at_least_rate {
-                self.usual.push_front(longest);
+                self.usual.push_front(wait);
                 self.usual.truncate(*USUAL_INTERVALS.end());
                 self.usual_as_of = self.now;
             } else if self.now - self.usual_as_of > USUAL_FOR {
                 self.usual.clear();
             }
             // Writers are taken to suffer until the least rate has shown what is usual.
-            suffers = sent > 0 && self.usual().is_none_or(|usual| longest > usual.mul_f64(TOLERATED));
+            suffers = sent > 0 && self.usual().is_none_or(|usual| wait > usual.mul_f64(TOLERATED));
             mark!("replication: catching up slows down for live writes", if suffers);
             rate = if suffers { rate.min(used) * FALL } else { rate * RISE };
         }
@@ -205,6 +207,14 @@ mod tests {
         let pace = &mut Pace::default();
         run(pace, 6, 0, |_| Some(5));
         assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
+    }
+
+    #[test]
+    fn a_few_long_waits_do_not_hold_it_back() {
+        let (pace, writes) = (&mut Pace::default(), std::cell::Cell::new(0));
+        run(pace, 6, 0, |_| Some(5));
+        let wait_ms = |_| Some(if writes.replace(writes.get() + 1) % 210 == 0 { 20 } else { 5 });
+        assert!(run(pace, 5, 0, wait_ms) > 990);
     }
 
     #[test]

@@ -37,6 +37,13 @@ pub(crate) struct Write {
 
 impl Write {
     pub fn run(&mut self, disk: &dyn Disk) {
+        match self.frame.payload.has_records {
+            true => disk.for_writers(self.frame.size as usize, &mut || self.store(disk)),
+            false => self.store(disk),
+        }
+    }
+
+    fn store(&mut self, disk: &dyn Disk) {
         if self.marked < self.version {
             if let Err(error) = shoal_disk::raise_format(disk, self.version) {
                 let may_pass = shoal_disk::is_out_of_files(&error);
@@ -52,9 +59,6 @@ impl Write {
             if self.trouble.is_some() {
                 return;
             }
-        }
-        if self.frame.payload.has_records {
-            disk.note_writers();
         }
         frame::encode(self.frame.mark.number, &self.frame.payload.pieces(), &mut self.blocks);
         let (reserve, is_shared) = (self.reserve.clone(), self.frame.is_shared);
