@@ -12,11 +12,13 @@ use crate::depth::Depth;
 const WORTH_A_TURN: usize = 256 << 10;
 /// After so long without a write, nobody can suffer.
 const IDLE: Duration = Duration::from_secs(1);
-/// If no turn has ended in this time, those under way are stuck, as on a bad block. They must not stop all others.
+/// Turns that keep the next waiting for so long are stuck, as on a bad block. They then count no longer.
 const STUCK: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Turns {
+    /// Held by whoever is next. So a thread that has just had a turn cannot take another before those that wait.
+    next: Mutex<()>,
     state: Mutex<State>,
     has_room: Condvar,
 }
@@ -25,15 +27,16 @@ pub(crate) struct Turns {
 struct State {
     depth: Depth,
     last_sync: Option<Instant>,
-    /// Of the turns under way.
+    /// Of the turns under way that have begun since the last were found stuck.
     bytes: usize,
-    last_end: Option<Instant>,
+    times_stuck: u64,
 }
 
 /// Leave to read or write so many bytes, until it is dropped.
 pub struct Turn<'a> {
     bytes: usize,
-    among: Option<&'a Turns>,
+    /// With their `times_stuck` when it began.
+    among: Option<(&'a Turns, u64)>,
 }
 
 impl Turns {
@@ -46,20 +49,21 @@ impl Turns {
     }
 
     pub fn take(&self, wanted: usize) -> Turn<'_> {
-        let mut state = self.state();
+        let _next = self.next.lock().expect("nothing panics under this lock");
+        let state = self.state();
         if state.last_sync.is_none_or(|at| at.elapsed() >= IDLE) {
             return Turn::free(wanted);
         }
         let depth = state.depth.bytes();
         let bytes = wanted.min(depth).min(WORTH_A_TURN.max(depth / 2));
         let is_full = |state: &mut State| state.bytes + bytes > depth;
-        let mut seen_end = None;
-        while is_full(&mut state) && seen_end.replace(state.last_end) != Some(state.last_end) {
-            let waited = self.has_room.wait_timeout_while(state, STUCK, is_full);
-            state = waited.expect("nothing panics under this lock").0;
+        let (mut state, wait) =
+            self.has_room.wait_timeout_while(state, STUCK, is_full).expect("nothing panics under this lock");
+        if wait.timed_out() {
+            (state.bytes, state.times_stuck) = (0, state.times_stuck + 1);
         }
         state.bytes += bytes;
-        Turn { bytes, among: Some(self) }
+        Turn { bytes, among: Some((self, state.times_stuck)) }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -80,9 +84,9 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        if let Some(turns) = self.among {
+        if let Some((turns, times_stuck)) = self.among {
             let mut state = turns.state();
-            (state.bytes, state.last_end) = (state.bytes - self.bytes, Some(Instant::now()));
+            state.bytes -= if state.times_stuck == times_stuck { self.bytes } else { 0 };
             drop(state);
             turns.has_room.notify_one();
         }
@@ -102,8 +106,10 @@ mod tests {
         turns.state().last_sync = Some(Instant::now() + Duration::from_secs(3600));
         let (stuck, asked) = (turns.take(1 << 30), Instant::now());
         assert_eq!(stuck.bytes(), Depth::default().bytes());
-        drop((turns.take(1), stuck));
+        let next = turns.take(1);
         assert!(asked.elapsed() >= STUCK);
+        assert_eq!(turns.state().bytes, 1);
+        drop((next, stuck));
         assert_eq!(turns.state().bytes, 0);
     }
 }
