@@ -12,12 +12,13 @@ from pathlib import Path
 import probe
 import systems
 from brokers import BrokerMachine, LocalBroker
-from networks import FIRST_PROXY_PORT
 from shoal_rig.broker import lose_memory
 from shoal_rig.client import CLIENT_PORT, HTTP_PORT
 from shoal_rig.shell import run, until
 from timetable import Table, Timetable
 
+# Below any range of ephemeral ports, since the proxy shares its machine with clients.
+FIRST_PROXY_PORT = 10_000
 # A machine listens here once its broker is upgraded and in sync, which tells the next one to begin.
 UPGRADED_PORT = 9088
 # The upgrades are spread over this share of their row, unless they take longer.

@@ -13,7 +13,7 @@ from typing import TextIO
 
 import probe
 import systems
-from broker_machine import is_upgraded
+from broker_machine import FIRST_PROXY_PORT, is_upgraded
 from load import LoadMachine, flags
 from networks import start_proxy
 from plan import RACKS
@@ -42,7 +42,9 @@ class ZonedLoadMachine(LoadMachine):
             stack.callback(self.plan.fix, is_ready=False)
             if self.args.addresses == "proxy":
                 addresses = [self.plan.addresses[host] for host in self.args.brokers]
-                proxy = stack.enter_context(start_proxy(addresses, self.plan.certificate, self.args.out))
+                proxy = stack.enter_context(
+                    start_proxy(addresses, self.plan.certificate, self.args.out, first_port=FIRST_PROXY_PORT)
+                )
                 stack.callback(proxy.terminate)
             if self.share == 0 and self.plan.is_shoal and "upgrade" in self.plan.scenario["periods"]:
                 stack.callback(stack.enter_context(ThreadPoolExecutor()).submit(self.raise_version).result)

@@ -20,11 +20,12 @@ def inside(broker, *command, text=None):
     run("nsenter", f"--net=/run/netns/{broker.name}", *command, text=text)
 
 
-def start_proxy(hosts, certificate, logs, prefix=()):
+def start_proxy(hosts, certificate, logs, prefix=(), first_port=FIRST_PROXY_PORT):
     """The hosts are those of brokers 0, 1, 2 and so on."""
     config, script = logs / "haproxy.cfg", systems.HERE.parents[1] / "deploy/haproxy-config"
     brokers = [f"{node}={host}" for node, host in enumerate(hosts)]
-    config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(certificate or "")}))
+    environment = {**os.environ, "CA": str(certificate or ""), "FIRST_PORT": str(first_port)}
+    config.write_bytes(subprocess.check_output([script, *brokers], env=environment))
     with open(logs / "haproxy.log", "w") as log:
         return subprocess.Popen([*prefix, "haproxy", "-W", "-db", "-f", config], stdout=log, stderr=log)
 

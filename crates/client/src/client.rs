@@ -15,6 +15,9 @@ use crate::informants::{Informant, Informants};
 use crate::metadata::Cache;
 use crate::{Config, Connection, Error, Result, Topic, check};
 
+/// Each look-up that overtakes another needs a new connection, whose handshake slows a slow broker further.
+const LOOK_UPS_IN_A_TIMEOUT: u32 = 20;
+
 /// The broker that a request is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Target<'a> {
@@ -186,7 +189,7 @@ impl Client {
         self.0.cache.lock().unwrap().learn_address(broker, host, port);
     }
 
-    /// Looks up the topics marked stale, for ever. No look-up waits for another, as any may meet a silent broker.
+    /// Looks up the topics marked stale, for ever. A look-up waits only briefly for the one before, as any may meet a silent broker.
     pub async fn keep_fresh(self) {
         let doubt = self.0.cache.lock().unwrap().doubt.clone();
         loop {
@@ -194,8 +197,10 @@ impl Client {
             let stale = self.0.cache.lock().unwrap().take_stale();
             if !stale.is_empty() {
                 let client = self.clone();
-                tokio::spawn(async move { client.refresh(&stale).await });
-                sleep(self.config().retry_backoff).await;
+                let look_up = tokio::spawn(async move { client.refresh(&stale).await });
+                let backoff = sleep(self.config().retry_backoff);
+                _ = timeout(self.config().request_timeout / LOOK_UPS_IN_A_TIMEOUT, look_up).await;
+                backoff.await;
             }
         }
     }
