@@ -991,6 +991,8 @@ The faults, the limits and the check of every invoice are unchanged.
 been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and was not read again.
 The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
 
+**The strict test is back,** since a broker [now ends that wait](bugs/librdkafka-hangs-after-a-blackout.md#what-a-broker-can-do). Its producer is a stock one again, without `metadata.recovery.strategy`, and never restarts itself.
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

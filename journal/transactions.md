@@ -83,4 +83,4 @@ A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 t
 
 Its loop once stood still for two minutes after all brokers were killed. That was no starved machine: six clusters that were killed over and over all came to it, in 6 of 10 blackouts. Its debug log ends with a successful
 AddOffsetsToTxn. It never asks for the group's coordinator or sends TxnOffsetCommit, and a broker handle that it has begun to retire logs "Handle is terminating" each millisecond with three references left.
-So it seems to keep the group's coordinator in a cache while it bootstraps again. With `metadata.recovery.strategy=none` it came through 100 blackouts of 100. This was not tried against Kafka, and its source was not read.
+So it seems to keep the group's coordinator in a cache while it bootstraps again. With `metadata.recovery.strategy=none` it came through 100 blackouts of 100. [The cause and the fix](bugs/librdkafka-hangs-after-a-blackout.md) were found later.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (306)
+## Fixed (307)
 
 - **Lost data:** [abandoned-request](abandoned-request.md), [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -79,7 +79,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md),
   [full-reads](full-reads.md), [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
-  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
+  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md),
+  [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
   [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
@@ -161,11 +162,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (10)
+## There was no time for these (9)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md).
-- **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [no-controller-unexplained](no-controller-unexplained.md).
+- **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
 
@@ -78,6 +79,8 @@ struct Connection {
     /// `None` while it is a stranger.
     rights: Option<Rights>,
     is_misrouted: bool,
+    /// It has asked for more than any new connection does.
+    has_shown_purpose: bool,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
@@ -128,6 +131,7 @@ impl Connections {
             origin,
             rights,
             is_misrouted: false,
+            has_shown_purpose: false,
             logged_in_as: None,
             limits: None,
             gaps: Gaps::default(),
@@ -177,6 +181,7 @@ impl Connections {
             }
         };
         connection.look_up_quotas(&self.throttles, request);
+        connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present.index);
@@ -235,6 +240,14 @@ impl Connections {
 
     pub fn rights(&self, id: ConnectionId) -> Option<&Rights> {
         self.open.get(&id)?.rights.as_ref()
+    }
+
+    pub fn has_shown_purpose(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.has_shown_purpose)
+    }
+
+    pub fn is_idle(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| !connection.awaits_answer())
     }
 
     pub fn has_logged_in(&self, id: ConnectionId) -> bool {

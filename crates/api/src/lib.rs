@@ -177,6 +177,7 @@ impl Api {
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
+        self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
@@ -396,6 +397,7 @@ impl Api {
                 self.logins.forget(connection);
                 self.fetches.handle_gone(connection);
                 self.gate.forget(connection);
+                self.transactions.hang_ups.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);
             }

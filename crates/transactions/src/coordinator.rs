@@ -15,13 +15,14 @@ use shoal_status::TransactionTally;
 use crate::limits::{LONGEST_ID, Room};
 use crate::producer_ids::ProducerIds;
 use crate::shard::{Shard, World};
-use crate::{Asked, Outcome, Question, Refusal, home_of};
+use crate::{Asked, ExpectedOffsets, Outcome, Question, Refusal, home_of};
 
 /// What the shards of a broker share.
 #[derive(Default)]
 pub struct Shared {
     pub answers: VecDeque<(Ticket, Outcome)>,
     pub messages: Vec<(BrokerId, TransactionMessage)>,
+    pub expected_offsets: Vec<ExpectedOffsets>,
     pub producer_ids: ProducerIds,
     /// It counts the ids of the shards that serve.
     pub room: Room,
@@ -79,6 +80,10 @@ impl Coordinator {
 
     pub fn next_answer(&mut self) -> Option<(Ticket, Outcome)> {
         self.shared.answers.pop_front()
+    }
+
+    pub fn expected_offsets(&mut self) -> impl Iterator<Item = ExpectedOffsets> {
+        self.shared.expected_offsets.drain(..)
     }
 
     /// A leader's [`TransactionMessage::Ask`]. A producer id that is at home elsewhere is not this transactional id's.

@@ -1,8 +1,10 @@
 //! What clients ask about a transactional id, and what they are told.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, ProducerOwner};
 use shoal_coordinator::Ticket;
 
@@ -28,6 +30,7 @@ pub enum Question {
     Add {
         producer: ProducerEpoch,
         partitions: BTreeSet<PartitionId>,
+        fingerprint: Option<Fingerprint>,
     },
     End {
         producer: ProducerEpoch,
@@ -43,6 +46,19 @@ pub enum Flow {
     Explicit,
     /// A write adds its partition, and each end raises the epoch (KIP-890).
     Implicit,
+}
+
+/// A checksum of a client's address and software, by which a connection that says no more can be taken for a producer's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint(pub u32);
+
+/// A producer with a fingerprint has said that it will send offsets, or may have said so to an earlier coordinator.
+pub struct ExpectedOffsets {
+    pub transactional_id: Arc<str>,
+    pub producer: ProducerEpoch,
+    pub fingerprint: Fingerprint,
+    /// The partition that keeps the group.
+    pub home: PartitionId,
 }
 
 pub type Outcome = Result<Answer, Refusal>;

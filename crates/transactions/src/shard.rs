@@ -15,7 +15,7 @@ use shoal_replication::Replicas;
 use crate::coordinator::Shared;
 use crate::entry::{ENTRY_BYTES, Entry, Wait};
 use crate::state::{Cause, Context, State};
-use crate::{Answer, Asked, Flow, Outcome, Question, Refusal, TOPIC};
+use crate::{Answer, Asked, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
 
 /// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
 const SAVE_WITHIN: Threshold<Duration> = threshold!(
@@ -53,6 +53,17 @@ impl World<'_> {
 
     fn expiry(&self) -> Duration {
         self.replicas.image().settings().transactional_id_expiry
+    }
+
+    /// If one of the partitions keeps groups.
+    fn expect_offsets<'a>(&mut self, name: &Arc<str>, state: &State, mut partitions: impl Iterator<Item = &'a PartitionId>) {
+        if let Some(fingerprint) = state.fingerprint
+            && let Some(groups) = self.replicas.image().topic_named(Topic::OF_GROUPS)
+            && let Some(&home) = partitions.find(|partition| partition.topic == groups.id)
+        {
+            let (transactional_id, producer) = (name.clone(), state.producer());
+            self.shared.expected_offsets.push(ExpectedOffsets { transactional_id, producer, fingerprint, home });
+        }
     }
 }
 
@@ -97,11 +108,15 @@ impl Shard {
                 self.change(world, name, |entry, cx| entry.state.init(cx, owner, timeout, was))?;
                 None
             }
-            Question::Add { producer, partitions } => {
+            Question::Add { producer, partitions, fingerprint } => {
                 self.change(world, name, |entry, cx| {
                     check_connection(entry, producer, connected)?;
-                    entry.state.add(cx, producer, &partitions, Flow::Explicit)
+                    entry.state.add(cx, producer, &partitions, Flow::Explicit)?;
+                    entry.state.fingerprint = fingerprint;
+                    Ok(())
                 })?;
+                let (name, entry) = self.entries.get_key_value(name).expect("it has just been changed");
+                world.expect_offsets(name, &entry.state, partitions.iter());
                 Some(partitions)
             }
             Question::End { producer, commits, flow } => {
@@ -398,6 +413,7 @@ impl shoal_coordinator::Shard for Shard {
             entry.state.resume();
             if entry.state.is_open() {
                 (entry.connected, entry.lapses) = (self.load_began, now.at + entry.state.time_left(unix_ms));
+                world.expect_offsets(&name, &entry.state, entry.state.possible_partitions());
             } else {
                 let idle = Duration::from_millis(
                     unix_ms.saturating_sub(entry.state.used_unix_ms).max(0).cast_unsigned(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, mark};
 
 use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_PARTITIONS};
-use crate::{Description, Flow, Phase, Refusal, Summary};
+use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
 
 pub type Partitions = BTreeSet<PartitionId>;
 
@@ -35,6 +35,8 @@ pub struct State {
     last_end: Option<End>,
     /// In the order of their numbers.
     endings: VecDeque<Ending>,
+    /// Of the client that last added partitions.
+    pub fingerprint: Option<Fingerprint>,
     /// An earlier coordinator may have let the current transaction write to any of the usual partitions.
     is_unsure: bool,
 }
@@ -53,6 +55,7 @@ shoal_base::stored_form! {
         number: u64,
         last_end: Option<End>,
         endings: VecDeque<Ending>,
+        fingerprint: Option<Fingerprint>,
     }
     without is_unsure
 }
@@ -117,6 +120,7 @@ impl State {
             number: 0,
             last_end: None,
             endings: VecDeque::new(),
+            fingerprint: None,
             is_unsure: false,
         })
     }
@@ -142,6 +146,11 @@ impl State {
 
     pub fn is_open(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    /// Those of the open transaction, and then those that an earlier coordinator may have added to it.
+    pub fn possible_partitions(&self) -> impl Iterator<Item = &PartitionId> {
+        self.open.iter().chain(&self.usual)
     }
 
     pub fn is_ending(&self) -> bool {

@@ -33,6 +33,9 @@ impl Handler for ApiVersionsRequest {
                 None
             }
         };
+        if let Some(origin) = api.connections.origin(call.to.connection) {
+            api.transactions.hang_ups.handle_greeting(call.now.at, call.to.connection, origin.address.ip(), &self);
+        }
         let active = call.replicas.image().version;
         let mut response = response(error, active);
         if call.to.header.version >= FEATURES_SINCE {

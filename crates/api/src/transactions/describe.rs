@@ -38,7 +38,7 @@ impl Handler for DescribeTransactionsRequest {
         let (mut ids, mut seen) = (self.transactional_ids, BTreeSet::new());
         ids.retain(|id| seen.insert(id.clone()));
         let (asked, rights, viewer) = (ids.clone(), to.rights.clone(), to.rights.clone());
-        let Transactions { coordinator, inquiries } = &mut api.transactions;
+        let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
         inquiries.begin(
             to,
             |parts| {
@@ -95,7 +95,7 @@ impl Handler for ListTransactionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
-        let Transactions { coordinator, inquiries } = &mut api.transactions;
+        let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
         inquiries.begin(
             to,
             |parts| match parts.is_busy() {

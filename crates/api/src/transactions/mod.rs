@@ -1,10 +1,11 @@
 //! Transactions. Each handler puts its request to the coordinator as a question, and words the answer.
 
 mod describe;
+mod hang_ups;
 mod offsets;
 mod producing;
 
-use shoal_base::{BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
+use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
 use shoal_kafka_codec::messages::ProducerId;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::Image;
@@ -24,6 +25,7 @@ pub(crate) use producing::added;
 pub(crate) struct Transactions {
     pub coordinator: Coordinator,
     pub inquiries: Inquiries<Answer>,
+    pub hang_ups: hang_ups::HangUps,
 }
 
 impl Transactions {
@@ -37,10 +39,16 @@ impl Transactions {
         self.coordinator.poll(now, replicas);
         self.take_answers();
         self.inquiries.poll(replicas.image(), connections);
+        self.take_expected_offsets();
+        self.hang_ups.poll(now.at, replicas.image(), connections);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.coordinator.deadline(), self.inquiries.deadline()])
+        earliest([self.coordinator.deadline(), self.inquiries.deadline(), self.hang_ups.deadline()])
+    }
+
+    fn take_expected_offsets(&mut self) {
+        self.coordinator.expected_offsets().for_each(|expected| self.hang_ups.expect_offsets(expected));
     }
 
     fn take_answers(&mut self) {
@@ -63,6 +71,9 @@ impl Api {
         };
         match message {
             TransactionMessage::Ask { serial, producer, partition, about } => {
+                if let About::Verify(id) = &about {
+                    self.transactions.hang_ups.handle_arrival(replicas.image(), id, partition);
+                }
                 self.transactions.coordinator.handle_question(
                     now,
                     replicas,
@@ -96,7 +107,9 @@ impl Api {
         let Call { now, replicas, to } = call;
         let account = to.rights.account();
         let connected = self.connections.fence(to.connection).map_or(now.at, |fence| fence.opened.at);
-        let Transactions { coordinator, inquiries } = &mut self.transactions;
+        let Transactions { coordinator, inquiries, hang_ups } = &mut self.transactions;
+        hang_ups.handle_question(transactional_id, &question);
+        let adds = if let Question::Add { producer, .. } = question { Some((producer, to.connection)) } else { None };
         inquiries.begin(
             to,
             |parts| {
@@ -115,6 +128,10 @@ impl Api {
                 connections.respond(to, &response(code, producer));
             },
         );
+        if let Some((producer, connection)) = adds {
+            self.transactions.take_expected_offsets();
+            self.transactions.hang_ups.handle_addition(now.at, transactional_id, producer, connection);
+        }
     }
 }
 

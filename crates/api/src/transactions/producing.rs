@@ -78,7 +78,8 @@ impl Handler for AddPartitionsToTxnRequest {
             return api.connections.respond(call.to, &added(&named, codes));
         }
         let producer = producer(self.v3_and_below_producer_id, self.v3_and_below_producer_epoch);
-        let (id, question) = (&self.v3_and_below_transactional_id, Question::Add { producer, partitions });
+        let fingerprint = api.transactions.hang_ups.fingerprint(call.to.connection);
+        let (id, question) = (&self.v3_and_below_transactional_id, Question::Add { producer, partitions, fingerprint });
         api.ask_for_producer(call, id, question, 2, move |code, _| added(&named, std::iter::repeat(code)));
     }
 }
@@ -115,6 +116,7 @@ impl Handler for AddOffsetsToTxnRequest {
         let question = Question::Add {
             producer: producer(self.producer_id, self.producer_epoch),
             partitions: [home].into(),
+            fingerprint: api.transactions.hang_ups.fingerprint(call.to.connection),
         };
         api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, _| response(code));
     }

@@ -1,5 +1,7 @@
 //! Transactions from their producer's side. Broker 0 leads and coordinates everything at first, and broker 1 can take over.
 
+mod hang_ups;
+
 use shoal_base::{Batch, BrokerId, LeaderEpoch, PartitionId, ProducerEpoch, Sequence};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::*;
@@ -156,12 +158,14 @@ impl Producer {
             .map(|()| self.sequences[index as usize] += 1)
     }
 
+    fn adding_offsets(&self) -> AddOffsetsToTxnRequest {
+        let request = AddOffsetsToTxnRequest::default().with_transactional_id(id()).with_group_id(GroupId(GROUP.into()));
+        request.with_producer_id(self.me.id.into()).with_producer_epoch(self.me.epoch)
+    }
+
     fn commit_offset(&self, cluster: &mut Cluster, offset: i64) -> Outcome {
-        let (group, ProducerEpoch { id: producer, epoch }) = (GroupId(GROUP.into()), self.me);
         if self.flow == Explicit {
-            let request = AddOffsetsToTxnRequest::default().with_transactional_id(id()).with_group_id(group);
-            let request = request.with_producer_id(producer.into()).with_producer_epoch(epoch);
-            outcome(cluster.ask(cluster.led_by(cluster.home()), 3, &request).error_code)?;
+            outcome(cluster.ask(cluster.led_by(cluster.home()), 3, &self.adding_offsets()).error_code)?;
         }
         let response =
             cluster.ask(cluster.led_by(cluster.home_of_group()), self.version(), &self.committing(offset));

@@ -1,11 +1,8 @@
 """A loop of transactions with confluent-kafka, which wraps librdkafka. See ../README.md."""
 
 import itertools
-import os
 import sys
-import threading
 from collections.abc import Callable
-from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -20,33 +17,8 @@ def until_answered(step: Callable[[], object]) -> None:
                 raise
 
 
-def holds_a_retired_broker() -> bool:
-    """For the test, whose standard error is a file: a hang of any other kind must fail it."""
-    lines = Path("/proc/self/fd/2").read_text(errors="replace").splitlines()[-100:]
-    return any("Handle is terminating" in line and "/bootstrap" not in line for line in lines)
-
-
-def start_again_unless(sent: threading.Event) -> None:
-    """Librdkafka may wait for good on a coordinator that it has dropped. See docs/transactions.md."""
-    # Second by second, so that a pause of this process counts as one.
-    if not any(sent.wait(1) for _ in range(15)) and holds_a_retired_broker():
-        print("starting again", flush=True)
-        os.execv(sys.executable, [sys.executable, *sys.argv])
-
-
-def send_offsets(offsets: list[TopicPartition], member: object) -> None:
-    sent = threading.Event()
-    threading.Thread(target=start_again_unless, args=[sent]).start()
-    try:
-        until_answered(lambda: producer.send_offsets_to_transaction(offsets, member))
-    finally:
-        sent.set()
-
-
 bootstrap, name = sys.argv[1:]
-# Without the last setting it may hang after all brokers have been down at once. See docs/transactions.md.
-settings = {"transactional.id": name, "debug": "broker", "metadata.recovery.strategy": "none"}
-producer = Producer({"bootstrap.servers": bootstrap} | settings)
+producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name})
 until_answered(producer.init_transactions)
 group = {"group.id": "billing", "group.instance.id": name, "enable.auto.commit": False}
 consumer = Consumer({"bootstrap.servers": bootstrap, "auto.offset.reset": "earliest"} | group)
@@ -63,7 +35,8 @@ while True:
     try:
         for trip in trips:
             producer.produce("invoices", trip.value(), b"invoice-" + trip.value())
-        send_offsets(offsets, consumer.consumer_group_metadata())
+        member = consumer.consumer_group_metadata()
+        until_answered(lambda: producer.send_offsets_to_transaction(offsets, member))  # noqa: B023
         producer.flush()
         if next(counts) % 7:
             until_answered(producer.commit_transaction)
