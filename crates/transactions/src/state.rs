@@ -382,3 +382,6 @@ impl State {
         Description { summary: self.summary(), timeout: self.timeout, partitions }
     }
 }
+
+#[cfg(test)]
+shoal_golden::pin!("transactions": State);
