@@ -22,7 +22,10 @@ use shoal_base::PartitionId;
 use shoal_metadata::{Admin, Image, Topic};
 
 pub use coordinator::Coordinator;
-pub use question::{Answer, Asked, Description, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question, Refusal, Summary};
+pub use question::{
+    Answer, Asked, Description, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question, Refusal,
+    Summary,
+};
 
 pub const TOPIC: &str = Topic::OF_TRANSACTIONS;
 

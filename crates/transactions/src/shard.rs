@@ -56,13 +56,23 @@ impl World<'_> {
     }
 
     /// If one of the partitions keeps groups.
-    fn expect_offsets<'a>(&mut self, name: &Arc<str>, state: &State, mut partitions: impl Iterator<Item = &'a PartitionId>) {
+    fn expect_offsets<'a>(
+        &mut self,
+        name: &Arc<str>,
+        state: &State,
+        mut partitions: impl Iterator<Item = &'a PartitionId>,
+    ) {
         if let Some(fingerprint) = state.fingerprint
             && let Some(groups) = self.replicas.image().topic_named(Topic::OF_GROUPS)
             && let Some(&home) = partitions.find(|partition| partition.topic == groups.id)
         {
             let (transactional_id, producer) = (name.clone(), state.producer());
-            self.shared.expected_offsets.push(ExpectedOffsets { transactional_id, producer, fingerprint, home });
+            self.shared.expected_offsets.push(ExpectedOffsets {
+                transactional_id,
+                producer,
+                fingerprint,
+                home,
+            });
         }
     }
 }

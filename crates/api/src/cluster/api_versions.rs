@@ -34,7 +34,12 @@ impl Handler for ApiVersionsRequest {
             }
         };
         if let Some(origin) = api.connections.origin(call.to.connection) {
-            api.transactions.hang_ups.handle_greeting(call.now.at, call.to.connection, origin.address.ip(), &self);
+            api.transactions.hang_ups.handle_greeting(
+                call.now.at,
+                call.to.connection,
+                origin.address.ip(),
+                &self,
+            );
         }
         let active = call.replicas.image().version;
         let mut response = response(error, active);

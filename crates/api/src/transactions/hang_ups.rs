@@ -72,11 +72,13 @@ impl HangUps {
         greeting: &ApiVersionsRequest,
     ) {
         // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
-        let client = format!("{address} {} {}", greeting.client_software_name, greeting.client_software_version);
+        let client =
+            format!("{address} {} {}", greeting.client_software_name, greeting.client_software_version);
         if ["rdkafka", "confluent-kafka"].iter().any(|name| client.contains(name)) {
             self.forget(connection);
             let fingerprint = Fingerprint(crc32c(client.as_bytes()));
-            self.clients.insert(connection, Client { fingerprint, greeted: now, alarm: now, transactional_id: None });
+            self.clients
+                .insert(connection, Client { fingerprint, greeted: now, alarm: now, transactional_id: None });
             self.set_alarm(connection, now + PATIENCE);
         }
     }
@@ -155,14 +157,19 @@ impl HangUps {
             // A producer that waits connects to its coordinator, but does not say who it is.
             None => {
                 let first = self.absent.range((fingerprint, 0, Arc::default())..).next();
-                (first.filter(|(key, _)| key.0 == fingerprint).map(|(key, _)| key.2.clone()), now + (now - greeted))
+                (
+                    first.filter(|(key, _)| key.0 == fingerprint).map(|(key, _)| key.2.clone()),
+                    now + (now - greeted),
+                )
             }
         };
-        let waiting = id.filter(|id| self.producers[id].should_search(image) && connections.is_idle(connection));
+        let waiting =
+            id.filter(|id| self.producers[id].should_search(image) && connections.is_idle(connection));
         let Some((id, producer)) = waiting.and_then(|id| self.take(&id)) else {
             return self.set_alarm(connection, again);
         };
-        connections.hang_up(connection, "its producer may be waiting for a group's coordinator that it has dropped");
+        connections
+            .hang_up(connection, "its producer may be waiting for a group's coordinator that it has dropped");
         let hang_ups = producer.hang_ups + 1;
         if hang_ups < MOST_HANG_UPS {
             self.put(id, Producer { connection: None, hang_ups, ..producer });

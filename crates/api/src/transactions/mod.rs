@@ -109,7 +109,11 @@ impl Api {
         let connected = self.connections.fence(to.connection).map_or(now.at, |fence| fence.opened.at);
         let Transactions { coordinator, inquiries, hang_ups } = &mut self.transactions;
         hang_ups.handle_question(transactional_id, &question);
-        let adds = if let Question::Add { producer, .. } = question { Some((producer, to.connection)) } else { None };
+        let adds = if let Question::Add { producer, .. } = question {
+            Some((producer, to.connection))
+        } else {
+            None
+        };
         inquiries.begin(
             to,
             |parts| {

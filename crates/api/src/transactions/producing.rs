@@ -79,7 +79,8 @@ impl Handler for AddPartitionsToTxnRequest {
         }
         let producer = producer(self.v3_and_below_producer_id, self.v3_and_below_producer_epoch);
         let fingerprint = api.transactions.hang_ups.fingerprint(call.to.connection);
-        let (id, question) = (&self.v3_and_below_transactional_id, Question::Add { producer, partitions, fingerprint });
+        let (id, question) =
+            (&self.v3_and_below_transactional_id, Question::Add { producer, partitions, fingerprint });
         api.ask_for_producer(call, id, question, 2, move |code, _| added(&named, std::iter::repeat(code)));
     }
 }

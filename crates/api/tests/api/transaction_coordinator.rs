@@ -159,7 +159,9 @@ impl Producer {
     }
 
     fn adding_offsets(&self) -> AddOffsetsToTxnRequest {
-        let request = AddOffsetsToTxnRequest::default().with_transactional_id(id()).with_group_id(GroupId(GROUP.into()));
+        let request = AddOffsetsToTxnRequest::default()
+            .with_transactional_id(id())
+            .with_group_id(GroupId(GROUP.into()));
         request.with_producer_id(self.me.id.into()).with_producer_epoch(self.me.epoch)
     }
 

@@ -60,5 +60,8 @@ fn a_new_coordinator_hangs_up_only_on_a_connection_that_may_be_the_producers() {
     cluster.hand_over(cluster.home(), Some(1));
     let [silent, busy, other] = [LIBRDKAFKA, LIBRDKAFKA, "librdkafka"].map(|it| greeted(&mut cluster, it));
     cluster.call(busy, 2, &FindCoordinatorRequest::default().with_key(GROUP.into()));
-    assert_eq!([silent, busy, other].map(|it| is_closed_within(&mut cluster, it, 1600)), [true, false, false]);
+    assert_eq!(
+        [silent, busy, other].map(|it| is_closed_within(&mut cluster, it, 1600)),
+        [true, false, false]
+    );
 }
