@@ -1,10 +1,8 @@
 # cut-off-broker-keeps-acls
 
-**Status:** no fix possible. **Kind:** D.
+**Status:** limit. **Kind:** D.
 
 **What is left:** A broker that is cut off from the controller goes on admitting users, and serving them, by passwords and ACLs that were taken back meanwhile. The answer to such a change names the brokers that have not heard of it: stop those. `writes.need.controller` stops their writes.
-
-**Met:** in one fault.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -20,3 +18,5 @@ and would let one dead broker block it. The promise is that a change holds on a 
 
 **The change was confirmed all the same,** which was a wrong answer. It now waits up to 3 s for every live broker, and names those that have not confirmed it (`node/src/control/revocations.rs`). Clients show a message only with an error, but a broker that is merely dead
 must not fail every such change. So it is an error only if a named broker may still serve records. `revocations.rs` (scripts) and the cases `old-password-behind-a-cut` and `right-is-removed-behind-a-cut` show it.
+
+`open_bugs::cut_off_broker_keeps_acls` plays the second run, and is expected to fail.

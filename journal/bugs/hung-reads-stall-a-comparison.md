@@ -2,11 +2,11 @@
 
 **Status:** open, no time. **Kind:** C.
 
-**What is left:** If a broker restarts amid a write and its disk's reads then hang, it cannot show its leader that write. A partition that needs it as its second copy takes no writes until the disk reads again. Nothing is lost. Move that copy to another broker.
+**What is left:** If a broker restarts amid a write and its disk's reads then hang, it cannot show its leader that write. A partition that needs it as its second copy takes no writes until the disk reads again. Nothing is lost. Move that copy to another broker. `stalls::so_does_one_that_has_restarted_since` is expected to fail.
 
 **Met:** in rare faults.
 
-**Found by:** reading [the comparison of logs](../histories.md#comparing-on-a-disk-whose-reads-hang). `stalls::so_does_one_that_has_restarted_since` is expected to fail.
+**Found by:** reading [the comparison of logs](../histories.md#comparing-on-a-disk-whose-reads-hang).
 
 A log keeps the fingerprints of the uncommitted batches that it evicts, but only in memory. We tried a partition of two copies with hung reads on one, at 12 moments amid a write for each row.
 

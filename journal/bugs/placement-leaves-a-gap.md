@@ -1,10 +1,6 @@
 # placement-leaves-a-gap
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** In about one in 6,000 random clusters of up to 98 brokers, balancing still moves a copy or two at once after a small topic is made. Nothing is lost, and nothing need be done. `placement::nor_does_the_last_of_many_small_topics` is expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** the survey of `a6a1108`, from runs of the tests.
 
@@ -29,3 +25,6 @@ Of 6,000 random clusters two still had a move, against five. In both the last to
 (`how_many_of_many_clusters_move_a_copy_at_once`). We did not run those without the change, or trace the two.
 
 **The cost.** Two more passes over the new partitions. At 1,000 brokers the fullest has 611 copies where it had 615, with the same 20 to 24 peers.
+
+**The last two** of those 12,000 were then looked into. In the one that was traced, a gap of two was left, since closing it would have cost a peer, and the fuller broker was next in turn for a leader. The next topic had to give it one, to keep the leaders even,
+and had no follower's place there to hand on. The second pass now counts that leader in advance. `nor_does_the_last_of_many_small_topics` passes, and none of the 12,000 has a move. The rule is still greedy, so that is no proof.

@@ -1,10 +1,8 @@
 # refused-write-takes-effect
 
-**Status:** no fix possible. **Kind:** E.
+**Status:** limit. **Kind:** E.
 
 **What is left:** A write or a commit that was refused after its leader had appended it may still be stored, as in Kafka. Retry it with an idempotent producer, and it is stored once. `answers::a_leader_cannot_tell_whether_a_write_that_it_refuses_will_take_effect` shows it.
-
-**Met:** in one fault.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

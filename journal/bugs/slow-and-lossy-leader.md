@@ -1,10 +1,6 @@
 # slow-and-lossy-leader
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this while its peers are slow too, or its own syncs are late. `shoal status` says Failing meanwhile, and names it. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check, in the storm.
 
@@ -36,3 +32,7 @@ So the others must have been prompt, and the leader's own disk must be in time. 
 An independent check found, by reading, that a leader whose disk had recovered would still resign a quiet partition. It must now still be late, which a unit test holds.
 
 **The cost.** This is a new reason to move a leader. It needs a partition that has acknowledged nothing for nearly 8 s.
+
+**With detection off.** `slow.broker.detection.enable=false` made the controller drop the peers' reports unread, and with them the evidence for this failover. The setting now stops only the reactions that are for speed.
+The controller also let a stall of other work, such as reading, hide that evidence. The budget has no say in it. `write_stalls::a_leader_that_takes_no_write_is_replaced_even_if_slow_brokers_are_tolerated` was expected to fail, and passes.
+A leader whose peers are as slow stays on purpose, since no other would do better.

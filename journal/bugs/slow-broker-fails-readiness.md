@@ -1,10 +1,6 @@
 # slow-broker-fails-readiness
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** If the connections of a broker with half a second of delay are made anew, `/readyz` fails on it, and for a second or two on the brokers beside it. In one run it failed on those for tens of seconds, which we could not make happen again. Nothing is lost. Do not restart a broker for failing `/readyz`. `slow_brokers::nor_while_those_of_a_much_slower_one_are` is expected to fail.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** the audit.
 
@@ -24,3 +20,12 @@ With 400 ms of delay, slow disks and one reset of its connections, the slow brok
 [Rounds of catching up that a load outran](never-catches-up.md) may be what made it last in the audit, but no run shows that.
 
 **The cost.** A write may wait 1 s, where it waited 250 ms, for a follower whose link has ended and whom the witnesses do not fence sooner.
+
+## With half a second of delay
+
+A trace of 16 seeds showed two drops after each reset. Healthy leaders dropped the slow broker after 1 s, up to 5 s before it was on record as lagging. And the slow broker, as a leader, dropped whichever follower opened its session second.
+Both spare the writers a wait, so we did not lengthen the time for a session. The fault was that readiness knew of slowness only from the controller's record, and only the broker's own.
+
+A broker now notes which peers have taken 250 ms or more to answer in the last 20 s. Once it has had all its copies in sync, it stays ready while the only ones behind are led by such peers (`Sample::unready`).
+A broker that has restarted, or was fenced, must still catch up first, which is what a rolling restart waits for. `nor_while_those_of_a_much_slower_one_are` was expected to fail, and passes for its 16 seeds.
+The audit's run with tens of seconds was never seen again, so we cannot show that this covers it.

@@ -1,10 +1,8 @@
 # stock-clients-wait-a-minute
 
-**Status:** no fix possible. **Kind:** E.
+**Status:** limit. **Kind:** E.
 
 **What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/stock-clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
-
-**Met:** in one fault.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -12,3 +10,5 @@ A machine without power sends no reset. A client that has written a request to i
 Only something that can speak from the dead address ends the wait, which is what floating addresses and the proxy do ([telling-clients](../telling-clients.md)). Kafka's clients wait as long for Kafka.
 
 In the case, librdkafka's producer writes to a leader that has lost power, and has no answer after 10 s. Its time-out is 60 s, and a slow machine only lengthens the wait, so the case cannot hold by luck. Without the fault it holds.
+
+Kafka 4.4.0 was measured beside Shoal, with the same clients, and [their waits](../../docs/clients.md) were as long or longer.

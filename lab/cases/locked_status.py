@@ -1,4 +1,4 @@
-"""In a locked cluster only `admin` can learn whom a restarted broker waits for."""
+"""In a locked cluster not only `admin` can learn whom a restarted broker waits for."""
 import os
 import time
 

@@ -40,7 +40,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_kafka_codec::messages::ApiKey;
-use shoal_metadata::{Access, Admin, Delta, FencingToken, QuorumStatus, Reply};
+use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
 use shoal_status::{Load, Meter, Modes};
 
@@ -102,6 +102,8 @@ pub struct Troubles {
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
     pub busiest: Option<shoal_status::Busiest>,
+    /// Until it has registered, the metadata that it has, which may be of any age. Its users may ask what the broker waits for.
+    pub unconfirmed: Option<Box<Image>>,
 }
 
 pub struct Api {
@@ -268,7 +270,8 @@ impl Api {
 
     fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to }: Call<'_>) {
         let connection = to.connection;
-        match handler.refusal(&to.rights, replicas.image(), to.header.version) {
+        let image = self.logins.unconfirmed.as_ref().unwrap_or(replicas.image());
+        match handler.refusal(&to.rights, image, to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
             None => handler.handle(self, Call { now, replicas, to }),
         }
@@ -334,10 +337,13 @@ impl Api {
     }
 
     pub fn handle_troubles(&mut self, troubles: Troubles) {
+        if let Some(image) = &troubles.unconfirmed {
+            self.logins.handle_unconfirmed_image(image, &mut self.connections);
+        }
         self.troubles = troubles;
     }
 
-    pub fn load(&mut self, now: Now, replicas: &Replicas, modes: Modes) -> Load {
+    pub fn load(&mut self, now: Now, replicas: &mut Replicas, modes: Modes) -> Load {
         let producers = replicas.producer_usage();
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
@@ -346,6 +352,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
+            slow_peers: replicas.slow_peers(now),
             has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),

@@ -135,6 +135,10 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
 /// Until this broker has registered it knows no ACL, so only a super user has the right.
 fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Failure> {
     call.to.rights.on_cluster(call.replicas.image(), Operation::Alter)?;
+    if api.logins.is_provisional(call.to.connection) {
+        let why = "This broker cannot tell whether your password still holds. Start it with SHOAL_ADMIN_PASSWORD, and ask as admin.";
+        return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, why));
+    }
     let current = &api.quorum.absences;
     if current.is_empty() || !current.iter().all(|it| absences.contains(it)) {
         return Err(absence_has_ended());

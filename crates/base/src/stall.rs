@@ -2,7 +2,7 @@
 //!
 //! One rule judges every kind of work, whatever delays it. A job is late once it has taken longer than its
 //! kind is allowed, and a *stall* lasts from the start of the first late job until a job ends in time.
-//! Stalls that go on following each other with hardly a break are one stall.
+//! Stalls that go on following each other with hardly a break are one stall, and so are long ones that take most of the time.
 
 use std::time::Duration;
 
@@ -119,17 +119,21 @@ pub struct JobTimer {
     spell: Option<Spell>,
 }
 
-/// Late jobs, with only moments between them in which jobs were in time.
+/// Late jobs, with only short breaks between them in which jobs were in time.
 #[derive(Clone, Copy, Debug)]
 struct Spell {
     began: Moment,
     last_late: Moment,
     stalls: u32,
+    /// A job that begins by then is still of it.
+    ends: Moment,
 }
 
 impl Spell {
     /// Stalls of 2 s must move no leader, however many they are, even with only 300 ms between them.
     const ENDS_AFTER: Duration = Duration::from_millis(150);
+    /// A job that took so long was no stall of 2 s. The break must then be as long as a job that hangs.
+    const LONG_JOB: Duration = Duration::from_millis(2250);
     /// More than four stalls of 2 s.
     const CHRONIC_AFTER: Duration = Duration::from_secs(9);
 
@@ -152,11 +156,13 @@ impl JobTimer {
         let place = self.running.iter().position(|&at| at == began).expect("only a running job ends");
         self.running.remove(place);
         let was_late = now - began >= self.work.allowance();
-        self.spell.take_if(|spell| began - spell.last_late >= Spell::ENDS_AFTER);
+        self.spell.take_if(|spell| began >= spell.ends);
         if was_late {
-            let spell = self.spell.get_or_insert(Spell { began, last_late: began, stalls: 0 });
+            let spell = self.spell.get_or_insert(Spell { began, last_late: began, stalls: 0, ends: now });
             spell.stalls += u32::from(self.late_since.is_none());
             spell.last_late = now;
+            let pause = if now - began >= Spell::LONG_JOB { Stall::HANGS_AFTER } else { Spell::ENDS_AFTER };
+            spell.ends = spell.ends.max(now + pause);
         }
         self.late_since = was_late.then(|| self.late_since.unwrap_or(began));
     }

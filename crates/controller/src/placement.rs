@@ -11,7 +11,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Task, Topic};
 use smallvec::smallvec;
 
-use crate::layout::{HostIndex, HostIndexes, Layout, is_worth_evening};
+use crate::layout::{Host, HostIndex, HostIndexes, Layout, is_worth_evening};
 
 /// What each host has of the topic that is being placed.
 #[derive(Clone, Copy, Default)]
@@ -25,13 +25,18 @@ struct Share {
 enum Zeal {
     /// Also those that the next topic may widen, by dealing a leader to the fuller host. But no other wish may suffer.
     Gentle,
-    /// Those that balancing would close at once, whatever became of the topic's evenness and of the peers.
-    AsBalancing,
+    /// Those that balancing would close at once, or as soon as the fuller host has had its turn to be dealt a leader,
+    /// whatever became of the topic's evenness and of the peers.
+    AsBalancing { fewest_firsts: u32 },
 }
 
 impl Zeal {
-    fn closes(self, more: u32, fewer: u32) -> bool {
-        is_worth_evening(more + u32::from(matches!(self, Self::Gentle)), fewer)
+    fn closes(self, fuller: &Host, fewer: u32) -> bool {
+        let may_gain_a_leader = match self {
+            Self::Gentle => true,
+            Self::AsBalancing { fewest_firsts } => fuller.firsts <= fewest_firsts,
+        };
+        is_worth_evening(fuller.copies + u32::from(may_gain_a_leader), fewer)
     }
 }
 
@@ -63,7 +68,8 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     };
     let mut groups = Vec::from_iter(leaders.into_iter().map(place_one));
     close_gaps(layout, &mut shares, &mut groups, Zeal::Gentle);
-    close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing);
+    let fewest_firsts = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.firsts).min().unwrap_or(0);
+    close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing { fewest_firsts });
     groups.iter().map(|group| layout.brokers(group)).collect()
 }
 
@@ -74,9 +80,9 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [HostIndex
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
         // A small topic may have given the fullest host no other place than a leader's.
-        for position in (1..group.len()).chain(matches!(zeal, Zeal::AsBalancing).then_some(0)) {
+        for position in (1..group.len()).chain(matches!(zeal, Zeal::AsBalancing { .. }).then_some(0)) {
             let from = group[position];
-            if zeal.closes(layout.hosts[from].copies, fewest)
+            if zeal.closes(&layout.hosts[from], fewest)
                 && let Some(to) = emptier_host(layout, shares, group, from, zeal)
             {
                 layout.remove(group);
@@ -105,13 +111,13 @@ fn emptier_host(
         |seat: HostIndex| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
     let is_better = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];
-        zeal.closes(giver.copies, host.copies)
+        zeal.closes(giver, host.copies)
             && !host.draining
             && host.fitness >= giver.fitness
             && !group.contains(&seat)
             && (from != group[0] || host.firsts < giver.firsts && shares[seat].firsts < shares[from].firsts)
             && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
-            && (matches!(zeal, Zeal::AsBalancing) || harm(seat) == (0, false))
+            && (matches!(zeal, Zeal::AsBalancing { .. }) || harm(seat) == (0, false))
     };
     (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| (harm(seat), layout.hosts[seat].copies))
 }

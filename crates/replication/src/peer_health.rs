@@ -20,7 +20,7 @@ use crate::link::{AnswerTimes, Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
 use crate::role::{Role, Roles};
-use crate::timeouts::{REVIEW, Stopwatch, UNREACHABLE};
+use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
 /// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.
@@ -35,6 +35,8 @@ const AGAIN: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(4);
 /// While records flow, at least this many peers are timed, so that there is something to compare with.
 const FEWEST_TIMED: usize = 3;
+/// A leader keeps a follower that it has dropped out for up to 16 s.
+pub const SLOW_LINK_MATTERS_FOR: Duration = Duration::from_secs(20);
 /// So many peers are asked to time one that we report, since ours may be the only partitions that it follows.
 const SECOND_OPINIONS: usize = 2;
 
@@ -171,6 +173,7 @@ fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> 
 
     let harm = &mut peer.harm;
     harm.typical = answered.map_or(harm.typical, |took| (harm.typical * 15 + took) / 16);
+    harm.slow_at = (answered >= Some(SLOW)).then_some(now).or(harm.slow_at);
     let (lateness, took) = match answered {
         Some(took) if harm.add(now, late_by) => (Lateness::Slow, took),
         _ if owed >= OVERDUE && is_to_blame(owed) => (Lateness::Overdue, owed),

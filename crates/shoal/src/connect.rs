@@ -171,7 +171,7 @@ pub fn unreachable(address: &str, error: Error) -> anyhow::Error {
         }
         Error::Disconnected(_) | Error::TimedOut | Error::Protocol(_) => anyhow!(
             "{address}: {error}; check that it is a Shoal broker's --listen address, and whether it needs --tls or --user. \
-             Until a broker has registered, it hangs up on every user but admin"
+             Until a broker has registered, it hangs up on a password that it does not know"
         ),
         _ => error.into(),
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::{Image, QuorumStatus, QuotaKey};
+use shoal_metadata::{ReassignmentRole, Image, QuorumStatus, QuotaKey};
 
 use crate::{ShownState, Status, Traffic, Viewpoint};
 
@@ -57,6 +57,8 @@ pub struct Load {
     pub refused_after_eviction: u64,
     /// It leads a partition that has long acknowledged no write, because all are overdue.
     pub has_long_write_stall: bool,
+    /// The peers whose answers have lately been slow to come, once this broker has caught up.
+    pub slow_peers: Vec<BrokerId>,
     pub modes: Modes,
     pub shedding: Shedding,
     pub busiest: Option<Busiest>,
@@ -173,9 +175,16 @@ impl Sample {
         // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
         // Nor is it less ready for having got better.
         let is_rejoining =
-            me.state == ShownState::CatchingUp && self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN);
+            me.state == ShownState::CatchingUp && (self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN) || self.copies_behind_slow_links() >= me.copies_behind);
         (me.state != ShownState::Up && me.lag_ms.is_none() && !is_rejoining)
             .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
+    }
+
+    fn copies_behind_slow_links(&self) -> usize {
+        let is_slow = |leader| self.load.slow_peers.contains(&leader);
+        let far = self.image.partitions().filter(|(_, partition)| partition.leader.is_some_and(is_slow));
+        let ours = far.filter_map(|(_, partition)| partition.replica(self.me));
+        ours.filter(|it| !it.is_in_sync() && it.reassignment_role == ReassignmentRole::Staying).count()
     }
 
     pub fn status(&self) -> Status {

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
-use shoal_metadata::{Admin, Caller, Image, MirrorChange, Operation, ResourceKind};
+use shoal_metadata::{Acl, AclFilter, Admin, Caller, Image, ListEdit, MirrorChange, NameFilter, Operation, ResourceKind};
 
 use crate::failure::Failure;
 
@@ -79,14 +79,22 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
         Vec::from_iter(changes.chain(replace.then(|| "all others unset".into()))).join(", ")
     };
     match admin {
-        Admin::CreateTopic { name, config, .. } => format!("create topic {name:?} with {config:?}"),
+        Admin::CreateTopic { name, config, .. } => {
+            let settings = config.iter().map(|(name, value)| format!(", with {name:?}={value:?}"));
+            format!("create topic {name:?}{}", String::from_iter(settings))
+        }
         Admin::DeleteTopic(id) => format!("delete {}", topic(id)),
         Admin::AddPartitions { topic: id, total, .. } => format!("grow {} to {total} partitions", topic(id)),
         Admin::ConfigureTopic { topic: id, changes, replace } => {
             format!("configure {} with {}", topic(id), settings(changes, *replace))
         }
         Admin::EditTopicLists { topic: id, changes, edits } => {
-            format!("configure {} with {edits:?} {}", topic(id), settings(changes, false))
+            let edits = edits.iter().map(|(name, edit)| match edit {
+                ListEdit::Append(items) => format!("{items:?} added to {name:?}"),
+                ListEdit::Subtract(items) => format!("{items:?} taken from {name:?}"),
+            });
+            let all = edits.chain((!changes.is_empty()).then(|| settings(changes, false)));
+            format!("configure {} with {}", topic(id), Vec::from_iter(all).join(", "))
         }
         Admin::ConfigureCluster { changes, replace } => {
             format!("configure the cluster with {}", settings(changes, *replace))
@@ -108,9 +116,15 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
             let verb = if credential.is_some() { "set" } else { "delete" };
             format!("{verb} the {} password of {user:?}", hash.mechanism())
         }
-        Admin::CreateAcl(acl) => format!("add {acl:?}"),
-        Admin::DeleteAcls(filter) => format!("remove the ACLs of {filter:?}"),
-        Admin::ChangeQuotas { entity, changes } => format!("give {entity:?} the quotas {changes:?}"),
+        Admin::CreateAcl(acl) => granting(acl),
+        Admin::DeleteAcls(filter) => removing(filter),
+        Admin::ChangeQuotas { entity, changes } => {
+            let rates = changes.iter().map(|(key, rate)| match rate {
+                Some(rate) => format!("a {} of {rate}", key.name()),
+                None => format!("no {}", key.name()),
+            });
+            format!("give {entity} {}", Vec::from_iter(rates).join(" and "))
+        }
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
         Admin::Mirror(change) => {
@@ -126,6 +140,28 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
     }
 }
 
+fn granting(Acl { kind, name, prefixed, principal, rule }: &Acl) -> String {
+    let (verb, how) = (if rule.allow { "allow" } else { "deny" }, if *prefixed { " prefix" } else { "" });
+    format!("{verb} {principal:?} at host {:?} {:?} on {kind:?}{how} {name:?}", rule.host, rule.operation)
+}
+
+fn removing(filter: &AclFilter) -> String {
+    let (pattern, relation) = match filter.name_filter {
+        NameFilter::Written { prefixed } => (prefixed, "with the name"),
+        NameFilter::Bearing => (None, "bearing on"),
+    };
+    let conditions = [
+        filter.allow.map(|allow| if allow { " that allow" } else { " that deny" }.into()),
+        filter.principal.as_ref().map(|principal| format!(" of {principal:?}")),
+        filter.host.as_ref().map(|host| format!(" at host {host:?}")),
+        filter.operation.map(|operation| format!(" for {operation:?}")),
+        filter.kind.map(|kind| format!(" on a {kind:?}")),
+        filter.name.as_ref().map(|name| format!(" {relation} {name:?}")),
+        pattern.map(|prefixed| if prefixed { " as a prefix" } else { " as a whole name" }.into()),
+    ];
+    format!("remove all ACLs{}", Vec::from_iter(conditions.into_iter().flatten()).join(","))
+}
+
 /// The steps are numbered from 1.
 pub(crate) fn sum_up(outcomes: &[Result<(), Failure>]) -> String {
     let failures =
@@ -134,5 +170,29 @@ pub(crate) fn sum_up(outcomes: &[Result<(), Failure>]) -> String {
         failures if failures.is_empty() => "done".into(),
         failures if failures.len() == outcomes.len() => failures.join("; "),
         failures => format!("done, but for {}", failures.join("; ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_metadata::Rule;
+
+    use super::*;
+
+    #[test]
+    fn acls_are_told_in_words_and_their_names_stay_on_one_line() {
+        let rule = Rule { host: "*".into(), operation: Operation::Write, allow: true };
+        let acl = Acl { kind: ResourceKind::Topic, name: "in\n".into(), prefixed: true, principal: "User:ann".into(), rule };
+        assert_eq!(granting(&acl), r#"allow "User:ann" at host "*" Write on Topic prefix "in\n""#);
+        let filter = AclFilter {
+            kind: Some(acl.kind),
+            name: Some(acl.name),
+            name_filter: NameFilter::Written { prefixed: Some(true) },
+            principal: Some(acl.principal),
+            host: None,
+            operation: None,
+            allow: Some(false),
+        };
+        assert_eq!(removing(&filter), r#"remove all ACLs that deny, of "User:ann", on a Topic, with the name "in\n", as a prefix"#);
     }
 }

@@ -57,6 +57,8 @@ enum Proof {
 struct Login {
     stage: Stage,
     expires: Moment,
+    /// It began before this broker had registered, and the user's password may have been set since the metadata was.
+    is_unsure: bool,
 }
 
 pub(crate) struct Logins {
@@ -74,6 +76,8 @@ pub(crate) struct Logins {
     denials_due: Option<Moment>,
     /// As of when those were last looked through.
     access: Access,
+    /// What logins and rights are judged by, until this broker has registered.
+    pub unconfirmed: Option<Image>,
     alarms: Alarms,
     checks: PasswordChecks,
     proofs: ProofVerdicts,
@@ -106,6 +110,7 @@ impl Logins {
             sessions: TokenSessions::default(),
             denials: Arc::default(),
             denials_due: None,
+            unconfirmed: None,
             unfinished,
             strangers,
             proven,
@@ -140,6 +145,17 @@ impl Logins {
         self.sessions.forget(connection);
     }
 
+    pub fn handle_unconfirmed_image(&mut self, image: &Image, connections: &mut Connections) {
+        self.handle_image(image, connections, |_| false);
+        self.unconfirmed = Some(image.clone());
+    }
+
+    /// Whether its password was checked against metadata that may be out of date.
+    pub fn is_provisional(&self, connection: ConnectionId) -> bool {
+        let proof = self.policy.passwords.as_ref().zip(self.proven.get(&connection));
+        self.unconfirmed.is_some() && proof.is_some_and(|(passwords, claim)| !passwords.is_fixed(&claim.user))
+    }
+
     /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
     pub fn handle_image(
         &mut self,
@@ -147,6 +163,7 @@ impl Logins {
         connections: &mut Connections,
         awaits_controller: impl Fn(ConnectionId) -> bool,
     ) {
+        self.unconfirmed = None;
         if let Some(passwords) = &self.policy.passwords
             && !mem::replace(&mut self.access, image.access().clone()).has_same_users(image.access())
         {
@@ -169,7 +186,7 @@ impl Logins {
 
     /// What to ask of the controller, if the cluster has users and no key for decoys.
     pub fn proposal_of_decoy_key(&self) -> Option<Admin> {
-        let is_missing = self.access.decoy_key().is_none() && self.access.users().next().is_some();
+        let is_missing = self.unconfirmed.is_none() && self.access.decoy_key().is_none() && self.access.users().next().is_some();
         self.policy.passwords.as_ref().filter(|_| is_missing).map(Passwords::proposal_of_decoy_key)
     }
 
@@ -199,14 +216,14 @@ impl Logins {
         self.denials_due = self.denials.poll(now.at);
         outputs.extend(self.checks.start_next(now.at).map(Output::CheckPassword));
         while let Some((connection, fits)) = self.checks.next_verdict() {
-            if let Some(Stage::Checking(to, claim)) = self.end(connection) {
+            if let Some(Login { stage: Stage::Checking(to, claim), is_unsure, .. }) = self.end(connection) {
                 let outcome = fits.then(|| (claim, String::new())).ok_or(shoal_auth::Error::Wrong);
-                self.conclude(now, image, to, outcome, connections);
+                self.conclude(now, image, to, outcome, is_unsure, connections);
             }
         }
         while let Some(connection) = self.proofs.next_due(now.at) {
-            if let Some(Stage::Judged(to, outcome)) = self.end(connection) {
-                self.conclude(now, image, to, outcome, connections);
+            if let Some(Login { stage: Stage::Judged(to, outcome), is_unsure, .. }) = self.end(connection) {
+                self.conclude(now, image, to, outcome, is_unsure, connections);
             }
         }
     }
@@ -225,17 +242,17 @@ impl Logins {
         self.unfinished.entry(connection).or_insert_with(|| {
             self.strangers.insert(connection, origin.address.ip());
             self.alarms.set(now.at + PATIENCE, connection);
-            Login { stage: Stage::Unannounced, expires: now.at + PATIENCE }
+            Login { stage: Stage::Unannounced, expires: now.at + PATIENCE, is_unsure: false }
         })
     }
 
-    fn end(&mut self, connection: ConnectionId) -> Option<Stage> {
-        let Login { stage, expires } = self.unfinished.remove(&connection)?;
-        self.alarms.cancel(expires, connection);
+    fn end(&mut self, connection: ConnectionId) -> Option<Login> {
+        let login = self.unfinished.remove(&connection)?;
+        self.alarms.cancel(login.expires, connection);
         self.strangers.remove(connection);
         self.checks.forget(connection);
         self.proofs.forget(connection);
-        Some(stage)
+        Some(login)
     }
 
     /// Without the name, which may be a password typed in the wrong place.
@@ -254,11 +271,13 @@ impl Logins {
         image: &Image,
         to: Responder,
         outcome: Result<(Proof, String), shoal_auth::Error>,
+        is_unsure: bool,
         connections: &mut Connections,
     ) {
         let Some(from) = connections.origin(to.connection).map(|origin| origin.address) else { return };
         let is_renewal = self.sessions.user_of(to.connection).is_some();
         self.forget(to.connection);
+        let image = self.unconfirmed.as_ref().unwrap_or(image);
         let still_holds =
             |claim| self.policy.passwords.as_ref().is_some_and(|it| it.still_holds(image, claim));
         let is_stale = matches!(&outcome, Ok((Proof::Password(claim), _)) if !still_holds(claim));
@@ -282,6 +301,9 @@ impl Logins {
             }
             Err(why) => {
                 self.note_failure(now, from, why);
+                if is_unsure {
+                    return connections.close(to, KNOWS_NO_USERS);
+                }
                 let response =
                     failing(ErrorCode::SaslAuthenticationFailed, format!("Authentication failed: {why}."));
                 connections.respond_and_hang_up(to, &response);
@@ -325,7 +347,8 @@ impl Handler for SaslHandshakeRequest {
 
 impl Handler for SaslAuthenticateRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        let (logins, connections, image) = (&mut api.logins, &mut api.connections, replicas.image());
+        let (logins, connections) = (&mut api.logins, &mut api.connections);
+        let image = logins.unconfirmed.as_ref().unwrap_or(replicas.image());
         let (Some(login), Some(passwords), Some(nonces), Some(decoys), Some(origin)) = (
             logins.unfinished.get_mut(&to.connection),
             &logins.policy.passwords,
@@ -337,11 +360,13 @@ impl Handler for SaslAuthenticateRequest {
                 .respond(to, &failing(ErrorCode::IllegalSaslState, "No login is under way.".into()));
         };
         // Clients give up for good on a failed login, and try again after a hang-up.
-        let cannot_judge = |user: &str| !api.registered && !passwords.is_fixed(user);
+        let is_unsure = |user: &str| !api.registered && !passwords.is_fixed(user);
+        let cannot_judge = |user: &str| is_unsure(user) && logins.unconfirmed.is_none();
         let outcome = match mem::replace(&mut login.stage, Stage::Unannounced) {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
                 Ok(opening) if cannot_judge(&opening.user) => return connections.close(to, KNOWS_NO_USERS),
                 Ok(opening) => {
+                    login.is_unsure = is_unsure(&opening.user);
                     // The decoy is made in any case, so that the answer takes as long.
                     let decoy = decoys.credential(&opening.user, hash);
                     let credential = passwords.credential(image, &opening.user, hash).unwrap_or(decoy);
@@ -375,6 +400,7 @@ impl Handler for SaslAuthenticateRequest {
             Stage::Plain => match plain::read(&self.auth_bytes) {
                 Ok((user, _)) if cannot_judge(user) => return connections.close(to, KNOWS_NO_USERS),
                 Ok((user, password)) => {
+                    login.is_unsure = is_unsure(user);
                     let credential = passwords.any_credential(image, user);
                     logins.checks.ask(
                         now.at,
@@ -426,7 +452,8 @@ impl Handler for SaslAuthenticateRequest {
                 return connections.respond_and_hang_up(to, &response);
             }
         };
-        logins.conclude(now, image, to, outcome, connections);
+        let is_unsure = login.is_unsure;
+        logins.conclude(now, replicas.image(), to, outcome, is_unsure, connections);
     }
 }
 

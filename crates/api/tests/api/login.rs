@@ -1,5 +1,7 @@
 //! How strangers log in, and what they can cost meanwhile.
 
+use shoal_api::Troubles;
+use shoal_status::Question;
 use std::num::NonZero;
 
 use bytes::Bytes;
@@ -7,7 +9,7 @@ use shoal_auth::scram::Opening;
 use shoal_auth::{Credential, Hash, Password, plain};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
-use shoal_metadata::{Admin, Operation, Record, ResourceKind};
+use shoal_metadata::{Admin, Delta, Operation, Record, ResourceKind};
 
 use crate::cluster::{Client, Cluster, TOPIC};
 use crate::locked::{ADMIN_PASSWORD, allowing, origin};
@@ -128,6 +130,35 @@ fn a_broker_that_knows_no_users_yet_calls_no_password_wrong_but_the_first_admini
     }
     let verdicts = [ADMIN_PASSWORD, "wrong"].map(|it| cluster.scram(Hash::Sha256, "admin", it).2.error_code);
     assert_eq!(verdicts, [0, FAILED]);
+}
+
+#[test]
+fn a_user_of_unconfirmed_metadata_learns_the_status_and_changes_nothing() {
+    let mut cluster = Cluster::locked_and_unregistered(1);
+    let current = cluster.image.clone();
+    let credential = Some(Box::new(Credential::of_password(Hash::Sha256, &Password::new("pencil"), b"salt")));
+    let users = ["ops", "ann"].map(|user| Record::CredentialChanged { user: user.into(), hash: Hash::Sha256, credential: credential.clone() });
+    cluster.commit_at(&[], users);
+    let unconfirmed = Some(Box::new(std::mem::replace(&mut cluster.image, current)));
+    cluster.brokers[0].api.handle_troubles(Troubles { unconfirmed, ..Troubles::default() });
+    let [ops, ann] = ["ops", "ann"].map(|user| cluster.scram(Hash::Sha256, user, "pencil").0);
+    let mut ask = |client, question: Question| {
+        let request = EnvelopeRequest::default().with_request_data(serde_json::to_vec(&question).unwrap().into());
+        cluster.call(client, 0, &request).error_code
+    };
+    let codes = [ask(ops, Question::Status), ask(ann, Question::Status), ask(ops, Question::Excuse { absences: Vec::new() })];
+    let denied = ErrorCode::ClusterAuthorizationFailed.code();
+    assert_eq!(codes, [0, denied, denied]);
+
+    let with_a_newer_password = cluster.offer_plain(1, "ann", "pen");
+    let check = cluster.password_checks.pop_front().unwrap();
+    cluster.brokers[0].api.handle_checked_password(cluster.now, check.run());
+    cluster.settle();
+    assert!(cluster.verdict(with_a_newer_password).is_none() && cluster.has_closed(with_a_newer_password));
+
+    cluster.show_image(0, &Delta::everything());
+    cluster.settle();
+    assert!(cluster.has_closed(ops));
 }
 
 #[test]

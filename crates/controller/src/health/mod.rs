@@ -70,7 +70,7 @@ impl Health {
         if !live(from.id, from.incarnation).is_some_and(|sender| self.on(now, sender).hear_own(now, report)) {
             return false;
         }
-        for &word in report.peers.late.iter().filter(|_| image.settings().sideline_slow_brokers) {
+        for &word in &report.peers.late {
             if let Some(peer) = live(word.id, word.incarnation) {
                 self.on(now, peer).hear_peer(now, from.id, report.peers.timed, word);
             }
@@ -183,6 +183,7 @@ impl Health {
         let late_or_paused =
             those(&|it| it.late.within(now, LATELY).or(it.paused.within(now, FRESH)).is_some());
         let queued = those(&|it| it.has_queue.within(now, LATELY).is_some());
+        let reacts = image.settings().sideline_slow_brokers;
         let is_pause_enough = self.is_pause_enough(draft);
         let tolerated = image.settings().tolerated_wait;
         let is_long = |lag: Lag| lag.took >= long_pause(tolerated) && lag.others_took <= tolerated;
@@ -193,9 +194,9 @@ impl Health {
             let pause = evidence
                 .paused
                 .within(now, FRESH)
-                .filter(|_| !has_common_cause(&image, &late_or_paused, broker));
+                .filter(|_| reacts && !has_common_cause(&image, &late_or_paused, broker));
             // A broker that was late a moment before the others gets its copies back. One that was demoted stays out.
-            let blame = evidence.late.within(now, FRESH);
+            let blame = evidence.late.within(now, FRESH).filter(|_| reacts);
             let blame =
                 blame.filter(|_| broker_state.is_demoted() || !has_common_cause(&image, &late, broker));
             if blame.is_some() {
@@ -271,9 +272,8 @@ impl Health {
     /// A leader that acknowledges no write gives way where that would help, even if it could not be demoted.
     fn replace_failing_leaders(&self, draft: &mut Draft, resignations: &mut Resignations) {
         let now = draft.now();
-        let is_at_fault = |it: &Evidence| match it.stall(now) {
-            Some((stall, _)) => stall.work.holds_up_writes(),
-            None => it.late.within(now, LATELY).is_some_and(|lag| lag.is_alone()),
+        let is_at_fault = |it: &Evidence| {
+            it.stall(now).is_some_and(|(stall, _)| stall.work.holds_up_writes()) || it.late.within(now, LATELY).is_some_and(|lag| lag.is_alone())
         };
         let failing =
             self.evidence.iter().filter(|(_, it)| it.fails_writes.within(now, LATELY) == Some(true));

@@ -68,9 +68,7 @@ fn nor_does_a_small_topic_after_large_ones() {
     assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
 }
 
-/// See `journal/bugs/placement-leaves-a-gap.md`.
 #[test]
-#[should_panic(expected = "a new topic's copy is moved at once")]
 fn nor_does_the_last_of_many_small_topics() {
     let mut world = World::new(54, 6);
     [8, 16, 236, 160, 47, 6].into_iter().for_each(|partitions| world.create(1, partitions));

@@ -301,6 +301,7 @@ impl ControlPlane {
             without_udp: self.membership.peers_without_udp(now),
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
             busiest: self.vitals.load.busiest.clone(),
+            unconfirmed: (!self.serving).then(|| Box::new(self.image().clone())),
         };
         self.outputs.push(ControlOutput::Data(ToData::HealthCheck(troubles)));
         // The metadata disk is mostly idle, and would look well between one entry and the next.

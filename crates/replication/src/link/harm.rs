@@ -19,6 +19,8 @@ pub struct Harm {
     level: Duration,
     /// A moving average of its answers.
     pub typical: Duration,
+    /// When an answer of it last took so long that a follower could miss its time for a new session.
+    pub slow_at: Option<Moment>,
     /// When the peer's answers were last weighed.
     as_of: Moment,
     /// With whether it was of a long pause.

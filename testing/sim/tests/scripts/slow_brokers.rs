@@ -679,9 +679,7 @@ fn no_broker_leaves_an_isr_while_the_links_of_a_slow_one_are_made_anew() {
     }
 }
 
-/// A known bug: `journal/bugs/slow-broker-fails-readiness.md`. A follower has 1 s to open a session, which is too short here.
 #[test]
-#[should_panic(expected = "slowness fails the readiness of no broker")]
 fn nor_while_those_of_a_much_slower_one_are() {
     (0..16).for_each(renew_the_links_of_a_much_slower_broker);
 }

@@ -618,3 +618,36 @@ fn and_time_without_a_controller_does_not_count_as_waiting() {
         sim.expect_throughout(ms(4500), "its report is awaited", is_awaited).await;
     });
 }
+
+fn is_replaced_if_stalled_again_and_again(stall: fn(&Sim), length_ms: u64, relieve: fn(&Sim)) {
+    apart(async move |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let writer = sim.spawn(async move |_| {
+            loop {
+                producer.write().await;
+            }
+        });
+        let fault = sim.spawn(async move |sim| {
+            loop {
+                stall(&sim);
+                sim.sleep(ms(length_ms)).await;
+                relieve(&sim);
+                sim.sleep(ms(400)).await;
+            }
+        });
+        let what = "a leader that is late most of the time is replaced";
+        sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
+        sim.cancel(fault);
+        sim.cancel(writer);
+    });
+}
+
+#[test]
+fn a_leader_whose_wal_is_late_for_nearly_three_seconds_again_and_again_is_replaced() {
+    is_replaced_if_stalled_again_and_again(|sim| sim.delay_jobs(A, JobKind::Wal, ms(2800)), 2700, |sim| sim.delay_jobs(A, JobKind::Wal, ms(0)));
+}
+
+#[test]
+fn so_is_one_whose_data_thread_is() {
+    is_replaced_if_stalled_again_and_again(|sim| sim.pause_data(A), 2800, |sim| sim.resume(A));
+}

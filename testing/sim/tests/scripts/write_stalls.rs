@@ -151,3 +151,15 @@ fn nor_when_the_leaders_crawls_most() {
         load.stop(sim);
     });
 }
+
+#[test]
+fn a_leader_that_takes_no_write_is_replaced_even_if_slow_brokers_are_tolerated() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(400));
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        let write_stall = longest_write_stall(sim, &partition, FOR_GOOD).await;
+        assert!(write_stall <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
+    });
+}
