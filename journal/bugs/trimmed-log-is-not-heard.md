@@ -15,3 +15,14 @@ The script is `tiers::a_trimmed_log_speaks_for_the_uploads_that_old_metadata_doe
 **What it does not cover** is the seed itself. There the partition had moved to other brokers altogether, so the old metadata gave the election no reason to wait for them. To the old replicas that history is the same as a plain blackout.
 Only waiting for every broker of the cluster could tell the two apart. Without tiering, such records are set aside with an alarm. With it, the alarm is raised, and they stay in the object store.
 [The guide](../../docs/tiered-storage.md) now says so, and in just that case the check demands the alarm and the object, where it had demanded that they be served.
+
+## Two more, from seeds that only have disasters
+
+Such seeds are few, so we ran a simulator that skips the storm, and always has a store and a disaster. Within 2,000 of those it found two more. Each script was seen to fail without its fix.
+
+**A wholly trimmed log was dropped without an alarm.** It was the history above, but the unknown replicas had no local record left. A log counted as lost only what it still held. It now leaves an empty file, which raises the alarm,
+if its leader is known to lack records that it has trimmed. The script is `tiers::a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm`.
+
+**An object that was found again cost the records behind it.** The leader took it up only as far as its local start, but recorded the reign of the object's last record for that offset. It then saw another reign there in its own log,
+took itself for reverted, and exited. Its successors set 32 committed records aside for the same reason. The reign now comes from the log. The model keeps no reign in its tier, so it could not show this.
+The script is `tiers::an_object_that_is_found_again_in_part_costs_no_local_record`.

@@ -15,6 +15,9 @@ use crate::context::Context;
 /// For the records from where the log parts from the leader's.
 pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     match (is_loss(cx, id, parting), doubted_from(cx, id)) {
+        _ if lacks_uploads(cx, id, parting) => {
+            cx.store.set_aside_even_if_empty(id, parting.earliest, Certainty::Committed)
+        }
         (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, parting.earliest, Certainty::Committed)
@@ -41,6 +44,12 @@ pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other
 fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting) -> bool {
     let lacking_from = doubted_from(cx, id).map_or(latest, |from| from.clamp(earliest, latest));
     lacking_from.max(cx.log(id).start()) < cx.log(id).committed()
+}
+
+/// Whether the leader is known to lack records that this log has trimmed, and that are now only in the object store.
+fn lacks_uploads(cx: &Context, id: PartitionId, parting: Parting) -> bool {
+    let (log, deleted_before) = (cx.log(id), cx.image.tiers.get(id).unwrap_or_default().start);
+    cx.image.is_tiered(id.topic) && log.last_epoch().is_some() && parting.latest.max(deleted_before) < log.start()
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are

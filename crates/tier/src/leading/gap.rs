@@ -13,6 +13,7 @@ use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
 use super::Led;
 use super::uploads::tier_up_to;
 use crate::listing::Listing;
+use crate::name::Name;
 use crate::reads::Finding;
 
 impl Led {
@@ -25,10 +26,9 @@ impl Led {
             if let Some(holder) = listing.holder_of(log, offset) {
                 mark!("tier: an object that the metadata has forgotten is found again");
                 // It may not have been checked, so no more local copies may go for it.
-                self.extend(
-                    log,
-                    Tier { end: holder.until.min(local_start), ..tier_up_to(&holder.object.name) },
-                );
+                let (name, end) = (holder.object.name, holder.until.min(local_start));
+                let last = if end == name.end { name.last } else { log.reign_at(end - 1) };
+                self.extend(log, tier_up_to(&Name { end, last, ..name }));
             } else if is_deleted && listing.having(offset).next().is_none() {
                 mark!("tier: a tier begins behind what was deleted earlier");
                 self.wanted = self.wanted.starting_at(if self.wanted.is_empty() {

@@ -7,7 +7,7 @@ use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 
-fn back_up(sim: &Sim) -> Vec<Backup> {
+pub fn back_up(sim: &Sim) -> Vec<Backup> {
     sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)).collect()
 }
 

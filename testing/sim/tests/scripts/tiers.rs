@@ -5,6 +5,7 @@ use shoal_metadata::{Request, Tier};
 use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
+use crate::restores::back_up;
 
 const JOBS: &str = "tier: jobs";
 const CHECKED: &str = "clients: look-ups by time checked";
@@ -127,7 +128,7 @@ fn a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know() {
         let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
         write_and_trim(sim, &partition, &mut producer, 5).await;
         drop_follower(sim, &partition, C).await;
-        let backups = Vec::from_iter(sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)));
+        let backups = back_up(sim);
         sim.start(C);
         sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.unwrap();
         sim.expect(FAILOVER, "it has moved", || !sim.state_of(&partition).unwrap().is_moving()).await;
@@ -155,7 +156,7 @@ fn objects_that_old_metadata_does_not_know_are_found_again() {
                 write_and_trim(sim, &partition, &mut producer, known).await;
             }
             sim.settle().await;
-            let backups = Vec::from_iter(sim.brokers().into_iter().map(|it| sim.copy_disks(it)));
+            let backups = back_up(sim);
             write_and_trim(sim, &partition, &mut producer, 30).await;
             sim.allow_alarms();
             sim.brokers().into_iter().for_each(|it| sim.cut_power(it));
@@ -167,6 +168,56 @@ fn objects_that_old_metadata_does_not_know_are_found_again() {
             sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(30)).await;
         });
     }
+}
+
+#[test]
+fn a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        let backups = back_up(sim);
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "it has moved", || sim.leader_of(&partition) == Some(B)).await;
+        sim.crash(A);
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        sim.sleep(secs(2)).await;
+
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.all_but(&[B]).into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.start(B);
+        sim.expect(FOR_GOOD, "an alarm is raised", || sim.image().losses().open() > 0).await;
+    });
+}
+
+/// The disks let go only of the older half of an object, and another leader has written the newer.
+#[test]
+fn an_object_that_is_found_again_in_part_costs_no_local_record() {
+    script(with_store(3), async |sim| {
+        let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+        let set = async |name, value: &str| sim.configure_topic("t", &[(name, value.to_owned())]).await;
+        set("remote.log.copy.disable", "true").await;
+        set("local.retention.ms", "60000").await;
+        while producer.write().await < 4 {}
+        sim.sleep(secs(70)).await;
+        sim.crash(sim.leader_of(&partition).unwrap());
+        sim.heal();
+        while producer.write().await < 9 {}
+        sim.settle().await;
+        let backups = back_up(sim);
+        set("remote.log.copy.disable", "false").await;
+        await_trimming(sim, &partition, 5).await;
+        sim.sleep(secs(1)).await;
+
+        blackout(sim);
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.expect(FOR_GOOD, "the object is found", || tier_of(sim).end == 5).await;
+        sim.expect_throughout(secs(5), "nothing is set aside", || sim.image().losses().open() == 0).await;
+        sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(10)).await;
+    });
 }
 
 #[test]
