@@ -49,7 +49,9 @@ fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting)
 /// Whether the leader is known to lack records that this log has trimmed, and that are now only in the object store.
 fn lacks_uploads(cx: &Context, id: PartitionId, parting: Parting) -> bool {
     let (log, deleted_before) = (cx.log(id), cx.image.tiers.get(id).unwrap_or_default().start);
-    cx.image.is_tiered(id.topic) && log.last_epoch().is_some() && parting.latest.max(deleted_before) < log.start()
+    cx.image.is_tiered(id.topic)
+        && log.last_epoch().is_some()
+        && parting.latest.max(deleted_before) < log.start()
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
