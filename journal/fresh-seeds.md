@@ -168,6 +168,16 @@ At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all othe
 
 **Speed.** The profile is flat, but for about 11% in the allocator, so the simulator now uses the brokers'. The machine was too busy to measure the gain. A profile-guided build was begun and not finished.
 
+## With transactions, tiers and the mirror
+
+| Seed | At | What it showed |
+|---|---|---|
+| 160006705 | `757a416d` | [Leftovers hid an object](bugs/leftovers-hide-an-object.md). So they did in 160013878 at `7bc5671c`, which passes with the fix. |
+| 160028644 | `2daa71c8` | [A voter that was heard, and heard nothing](bugs/rare-seeds-stall.md#a-voter-that-is-heard-and-hears-nothing), kept the others from electing. |
+| 160029478 | `2daa71c8` | Uploaded records were not served after all metadata went back to before a move. That is a limit, but [a bug lay beside it](bugs/trimmed-log-is-not-heard.md). |
+| 160017986, 160030646 | `2daa71c8` | A fault of the check. It knew a write to a promoted topic by the batch's last bytes, and the cluster had been told to compress. It now reads the record. |
+| 160020373 | `2daa71c8` | A fault of the check. A topic's creation committed only after a blackout, and one of its three brokers was said to be gone. Two logs without a stamp look like disks from before the topic, so they wait for it or for an override. The check of leaders allowed for that, and the check of progress now does, if no client has seen a record there. |
+
 ## The sweeps
 
 Each was stopped when a fix made it out of date, and one that was stopped at an unknown point is given as far as it is known to have run. The aim of 100,000 seeds on the
@@ -222,4 +232,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `c22cd685`, the first without one round | 150010000..150025000 | Four. 150013111 is [a loss](bugs/copied-logs-pass-for-moved.md) and 150012227 [a dead member that stayed in sync](bugs/idle-leader-keeps-a-dead-member.md), and both are mended. 150019622 and 150024700 [have no working leader](bugs/rare-seeds-stall.md#seed-150019622-at-c22cd685), and are not. |
 | `8db26442` | 150030000..150032000 | Sixteen, all for the first form of that loss's fix, which changed a registration. |
 | `455f61b6`, which has every fix above | 150040000..150047000 | None. The aim of 100,000 is not met. |
-| `2e6e3dc2`, the code of release 0.2.0 | 150047000..150140200 | **[Four](bugs/a-seed-outvotes-a-survivor.md), one of which reports a loss.** None is traced. With the row above that makes 100,200 seeds, and the aim is not met. |
+| `2e6e3dc2`, the code of release 0.2.0 | 150047000..150140200 | **[Four](bugs/a-seed-outvotes-a-survivor.md), one of them a loss in an override.** All are mended since. With the row above that makes 100,200 seeds, and the aim is not met. |

@@ -693,7 +693,8 @@ An independent check read both changes, and found every demand and limit as it w
 
 ## Leaps of the clocks
 
-The author listed these. An independent check found the first justified, and gave no verdict on the others.
+The author listed these. An independent check found the first justified. A later one read `f6ec97f5`. The second was a unit test of a rule that was reversed. The third is as strict: both old stories kept their assertions and became tests that must pass,
+the first with no grace, and the expected failure became a harder story.
 
 | Test | Change, and why |
 |---|---|
@@ -751,7 +752,7 @@ So it is **narrower.** An independent check read it, and found that justified.
 | `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bugs/abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
 | `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Fair, says an independent check: the writes under way may be stored. |
 | `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. As strict, says an independent check, though another wording would pass unseen. |
-| `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
+| `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. That changes no fault and no demand. |
 
 ## The census, and overdue writes
 
@@ -979,8 +980,15 @@ An independent check gave these verdicts, by reading.
 | The seeds' audit of expiry | A tiered topic has 45 s on top of its retention, where others have 10 s, since the store may have failed and be waited for. | As strict for every other topic. For tiered ones it is **wider than its reason:** it holds even if the run never harmed the store. It excuses only a late deletion. |
 | The model of tiers | It [excepts two cases](tiered-storage.md): after a rollback and a loss an object may be kept and called missing, and a garbled upload beside an old deletion may raise a false alarm. The second exception now outlasts an election. | **Weaker** than the property as first written. These are limits of the design, and no mistake of the model. Neither excuses a deletion of the only copy, or a wrong record. The second is tied to two faults of the run, and no longer to their order. |
 | The model's size | All stories but that of a deposed leader went from three offsets to two, and the rollback from one upload to two. Three of them remain at three offsets, as `#[ignore]`. | **Smaller in CI,** and run at the old size only by hand. |
-| The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. Nobody else has checked that. |
+| The case `bad-object-is-never-served` | It needs three objects, and once did not run since its 100 writes had gone into one. It now waits for an upload after every 25. Its faults and demands are the same. | Changed by the independent check. As strict, says a later one, by reading: only the setting-up differs, and all 100 records must now be cold, where 90 had to be. |
 | Marks of tiering that few seeds reached | They were taken out. | **Weaker:** the house rule is to make the seeds get there. Scripts are said to hold those paths, but nothing now shows if they stop doing so. |
+
+Two of these were then made stricter. No product code changed for that.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The seeds' audits of expiry and of trimming | The 45 s now count from the last job that met a troubled store. Otherwise a tiered topic has the 10 s of any other. | Stricter: the allowance is never more than it was, and is tied to the run's own fault. (An independent check, by reading.) |
+| The model of tiers | Each exception is now of single offsets, where it was of the whole state. A lost object excuses only its own. After a rollback and a loss, the store must have a sound object with that very record, which does not fit the log. A garbled upload excuses only offsets that it holds and that had been deleted. The start may never pass what was not deleted. | Stricter: each new excuse implies an old one. (An independent check, by reading.) |
 
 ## Librdkafka's loop restarts after its own hang
 
@@ -988,10 +996,28 @@ An independent check gave these verdicts, by reading.
 The faults, the limits and the check of every invoice are unchanged.
 
 **Verdict:** an independent reading found that the client's log supports the cause, and that Shoal's quick removal of a fenced broker from Metadata probably widens the race. It found the first form **weaker**: any stall would have
-been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and was not read again.
+been restarted, even one of a broker that never answers. As it proposed, the program now restarts only if its log shows a retired handle that lingers. That form passed 32 runs of 32, two of them with a restart, and a later independent check read it.
+Its excuse is tied to the client's own sign, so it is as strict towards the brokers, unless one of them stalls while such a handle lingers.
 The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
 
 **The strict test is back,** since a broker [now ends that wait](bugs/librdkafka-hangs-after-a-blackout.md#what-a-broker-can-do). Its producer is a stock one again, without `metadata.recovery.strategy`, and never restarts itself.
+||||||| 6b2dacf5
+
+## Before release 0.3.0
+
+An independent check gave these verdicts, by reading the differences.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' search for deleted records | Bytes inside a live batch [had a right checksum by chance](bugs/a-seed-outvotes-a-survivor.md). No header is now tried within a batch that was found. | The test was wrong, and is as strict. A deleted batch cannot lie whole inside a sound one, since the load writes no batch as a value. One whose first 16 bytes are overwritten is still found, and a unit test holds that. |
+| The seeds' story of a reverted machine | It no longer demands the exit if no witness had pinged that run, every holder had left the in-sync set, and the metadata knows of no more frames than the disk has. | The test demanded more than the guarantees, which name just these three ways to notice. It is **weaker** by that case alone, and the records must still be served or set aside. The excuse goes by the brokers' own count of pings, so it would hide witnesses that never ping, but only in runs whose holders were dropped too. |
+| The three tests of `stock_clients` | On two shared cores, 168 clients waited for the processor, and one had not begun after 120 s. Under eight cores the libraries now take turns. | From eight cores on, as in CI, nothing changes. Below that each client has the same fault and limit, but **the brokers free a quarter as many at once.** It is a lighter load there, and says nothing of 168 clients on two cores. |
+| `rebuilds` | A power cut a second after a full disk brought the filler back, since its removal had not been synced. That disk then stayed full. The removal is now synced. | Changed by the independent check. As strict, says another reader: it only makes the fault's intended end durable. |
+| The audit's probe of old and new records | It tossed a coin between the first record and the newest. On a slow machine it once asked for the first ten times running, for 19 s, and `full_disks_serve_reads` blamed the broker. It now alternates. | Changed by the independent check. As strict, says another reader: the mix is the same, without its chance runs. As before, that check does not time reads of the first record. |
+| `consumers_change_only_their_address_and_miss_and_repeat_nothing` | Kafka itself once served only part of a transaction that it had been committing when the test killed it. Up to 20 payments that Kafka does not serve are no longer expected of the copy. | The test blamed Shoal for its source. As strict towards the mirror: the excuse comes from kcat at Kafka, without Shoal, and all that Kafka serves is still due, once. The cause is the author's account. |
+| The seeds' check of a promoted topic | It knew a producer's write by the batch's last bytes, and the broker had been told to compress. It now reads the record. | The test was wrong, and is as strict. |
+| The seeds' check of progress | A partition may wait for an absent replica if no log that is up has ever met a leader, and no client has seen a record there. | **Weaker** by that case, which the fifth promise demands: such logs cannot be told from old disks. The check of leaders allowed it already. |
+| The seeds' check of survivors | If all metadata goes back to before a move to other brokers altogether, uploaded records need no longer be served. There must be an alarm, and their object must be in the store. | **Weaker, and the test was not wrong.** It held the guide to its word, and [the guide was narrowed](bugs/trimmed-log-is-not-heard.md). The brief promises nothing once every voter has forgotten, except no silent loss, and that is still demanded. But `shoal losses read` cannot print those records, and the check looks only once that the object is there. |
 
 ## What we learnt
 

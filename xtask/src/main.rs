@@ -19,7 +19,7 @@ const USAGE: &str = "\
 name a task:
   cargo xtask quick [WORDS]    check Rust's format and lints, and run the tests that need no real cluster
   cargo xtask test [WORDS]     all that CI runs; with words, either runs only the tests whose names hold one
-  cargo xtask long             every case, fresh inputs, the audit, the storm and every planted bug (hours)
+  cargo xtask long [CHECKS]    every case, fresh inputs, the audit, the storm and every planted bug (hours)
   cargo xtask fetch            only fetch what the tests need
   cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
@@ -29,10 +29,12 @@ name a task:
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
-                               (with `--share K/N` first, N runs divide the bugs among them)
+                               (first `--tested` if the suite has passed, or `--compile` to do only that;
+                               then `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
+  cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/target.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
   cargo xtask mirror [ARGS]    time the mirror beside MirrorMaker 2 (see docs/coming-from-kafka.md)
@@ -42,8 +44,8 @@ name a task:
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";
-/// The first whole version, as in `lab/yardstick/series.py`.
-const BASELINE: &str = "6c9468c";
+/// Built for comparison, as in `lab/yardstick/series.py`.
+const EARLIER: [&str; 2] = ["6c9468c", "cfeff3c"];
 const LAST_RELEASE: &str = include_str!("../last-release.txt").trim_ascii();
 
 fn main() -> ExitCode {
@@ -58,7 +60,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
         Some((task, rest)) if task == "quick" => suite::quick(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "test" => suite::test(rest).map(|()| ExitCode::SUCCESS),
-        Some((task, [])) if task == "long" => suite::long().map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "long" => suite::long(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => tools::fetch().map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "python" => suite::lints::python().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
@@ -71,6 +73,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => capacity(rest),
+        Some((task, rest)) if task == "target" => target(rest),
         Some((task, rest)) if task == "neighbours" => measure("lab/yardstick/neighbours", rest),
         Some((task, rest)) if task == "mirror" => measure("lab/yardstick/mirror", rest),
         Some((task, rest)) if task == "scale" => measure("lab/scale/scale", rest),
@@ -107,9 +110,10 @@ fn measure_with_librdkafka(script: &str, arguments: &[String]) -> Result<ExitCod
 }
 
 fn compare(arguments: &[String]) -> Result<ExitCode> {
-    let given = |word: &str| arguments.iter().any(|argument| argument == word);
-    if given("run") && !given("--baseline") {
-        build_commit(BASELINE, "target/baseline")?;
+    if arguments.first().is_some_and(|first| first == "run") {
+        for commit in EARLIER {
+            build_commit(commit, &format!("target/{commit}"))?;
+        }
     }
     measure("lab/yardstick/compare", arguments)
 }
@@ -119,11 +123,31 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
         return measure("lab/yardstick/capacity", arguments);
     }
+    let systems =
+        [format!("{LAST_RELEASE}={}", optimised_last_release()?), "now=target/release/shoal".into()];
+    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+}
+
+/// Unless a run names other binaries, its load is made by the working tree, and its upgrade is from the last release.
+fn target(arguments: &[String]) -> Result<ExitCode> {
+    let is_run = arguments.first().is_some_and(|verb| verb == "run");
+    let lacks = |flag| is_run && !arguments.iter().any(|it| it.starts_with(flag) || it == "--help");
+    let mut arguments = arguments.to_vec();
+    if lacks("--bench") {
+        arguments.push(format!("--bench={}", root().join("target/release/shoal").display()));
+    }
+    if lacks("--old") {
+        arguments.push(format!("--old={}", optimised_last_release()?));
+    }
+    tools::install(&[tools::HAPROXY, tools::OPENSSL])?;
+    measure("lab/target/target", &arguments)
+}
+
+/// Builds it, and gives the path of its binary.
+fn optimised_last_release() -> Result<String> {
     let folder = format!("target/{LAST_RELEASE}");
     build_commit(LAST_RELEASE, &folder)?;
-    let systems =
-        [format!("{LAST_RELEASE}={folder}/target/release/shoal"), "now=target/release/shoal".into()];
-    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+    Ok(root().join(folder).join("target/release/shoal").display().to_string())
 }
 
 fn old_clusters() -> Result<()> {

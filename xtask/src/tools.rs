@@ -20,6 +20,8 @@ const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
 const COMPILER: Tool = ("c++", "g++");
 const KCAT: Tool = ("kcat", "kcat");
+pub const HAPROXY: Tool = ("haproxy", "haproxy");
+pub const OPENSSL: Tool = ("openssl", "openssl");
 const FOR_TESTS: &[Tool] = &[
     JDK,
     MAVEN,
@@ -28,13 +30,13 @@ const FOR_TESTS: &[Tool] = &[
     PYTHON,
     PIP,
     NFT,
-    ("haproxy", "haproxy"),
+    HAPROXY,
     COMPILER,
     KCAT,
     ("chromium", "chromium"),
     ("promtool", "prometheus"),
     ("curl", "curl"),
-    ("openssl", "openssl"),
+    OPENSSL,
     ("npm", "npm"),
     ("go", "golang-go"),
 ];
@@ -85,7 +87,8 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
 fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
-    let wanted: [(&str, &str, Fetch); 3] = [
+    let wanted: [(&str, &str, Fetch); 4] = [
+        ("../../../lab/yardstick/pom.xml", "yardstick/lib", maven),
         ("java/pom.xml", "java-client", maven),
         ("java/tools/pom.xml", "java-tools", maven),
         ("clients/node/package.json", "node-client", npm),

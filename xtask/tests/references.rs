@@ -27,6 +27,9 @@ fn every_planted_bug_still_fits() {
         let mut apply = Command::new("git");
         apply.args(["apply", "--check", "--unidiff-zero"]).arg(&patch).current_dir(root());
         assert!(apply.status().unwrap().success(), "bring {} up to date", patch.display());
+        let text = fs::read_to_string(&patch).unwrap();
+        let only_adds = text.lines().any(|line| line.starts_with("@@ -") && line.contains(",0 +"));
+        assert!(!only_adds, "a hunk of {} fits anywhere, so let it replace a line", patch.display());
     }
 }
 
@@ -71,5 +74,16 @@ fn the_manuals_index_names_every_page() {
         if let Ok(name) = page.strip_prefix(root().join("docs")) {
             assert!(name == "README.md" || index.contains(&format!("]({})", name.display())), "{name:?}");
         }
+    }
+}
+
+#[test]
+fn the_promises_name_only_cases_that_exist() {
+    let files = fs::read_dir(root().join("lab/cases")).unwrap().map(|file| file.unwrap().path());
+    let sources = String::from_iter(files.filter_map(|file| fs::read_to_string(file).ok()));
+    let promises = fs::read_to_string(root().join("docs/promises.md")).unwrap();
+    let lists = promises.split(" case: ").skip(1).filter_map(|rest| rest.split([';', '|']).next());
+    for case in lists.flat_map(|list| list.split([' ', ','])).filter(|word| word.contains('-')) {
+        assert!(sources.contains(&format!("@case\ndef {}(", case.replace('-', "_"))), "no case is {case}");
     }
 }

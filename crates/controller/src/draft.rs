@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, Version, mark};
 use shoal_metadata::{
-    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition, Record,
-    Replica, ReplicaState, Task,
+    BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition,
+    PartitionEdit, Record, Replica, ReplicaState, Task,
 };
 
 use crate::history::History;
@@ -15,10 +15,15 @@ use shoal_base::{Threshold, threshold};
 /// What can wait goes into the next entry once one has this many records, so that nothing holds up a verdict long.
 pub const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
 
+/// A run of edits passes over so many partitions that stay as they are. A new record would take as many bytes.
+const LONGEST_GAP: usize = 6;
+
 pub struct Draft<'a> {
     pub now: Now,
     image: Image,
     records: Vec<Record>,
+    /// Counts each edit of a run as a record.
+    len: usize,
     delta: Delta,
     /// A rack's loss asks about brokers half a million times, which the image's tree is too slow for.
     live: FxHashMap<BrokerId, Candidate>,
@@ -44,7 +49,7 @@ pub enum Lead {
 impl<'a> Draft<'a> {
     pub fn new(now: Now, image: &Image, history: &'a History) -> Self {
         let (records, delta, live) = Default::default();
-        let mut draft = Self { now, image: image.clone(), records, delta, live, history };
+        let mut draft = Self { now, image: image.clone(), records, len: 0, delta, live, history };
         image.brokers().for_each(|broker| draft.review(broker.id()));
         draft
     }
@@ -67,7 +72,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn len(&self) -> usize {
-        self.records.len()
+        self.len
     }
 
     /// `None` unless the broker is live.
@@ -110,8 +115,18 @@ impl<'a> Draft<'a> {
             "{record:?} is too new for version {}",
             self.image.version
         );
-        self.image.apply(record.clone(), &mut self.delta);
+        self.apply(record.clone());
         self.records.push(record);
+        self.len += 1;
+    }
+
+    /// `None` if the change must be recorded in full.
+    fn edit_for(&self, before: &Partition, after: &Partition) -> Option<PartitionEdit> {
+        (self.image.version >= Version::SECOND).then(|| PartitionEdit::between(before, after))?
+    }
+
+    fn apply(&mut self, record: Record) {
+        self.image.apply(record, &mut self.delta);
         self.delta.partitions.clear();
         self.delta.stirred_topics.clear();
         while let Some(broker) = self.delta.brokers.pop() {
@@ -145,13 +160,49 @@ impl<'a> Draft<'a> {
         self.push(Record::HealthChanged(id, Box::new(health)));
     }
 
-    /// The one way to change a partition, so every change raises its version and every new leader its epoch.
     pub fn change(&mut self, id: PartitionId, before: &Partition, mut after: Partition) -> Lead {
+        let lead = self.complete_change(id, before, &mut after);
+        let present = self.image.partition(id);
         debug_assert_eq!(
-            self.image.partition(id).map(|it| it.version),
+            present.map(|it| it.version),
             Some(before.version),
             "a change begins from the present state"
         );
+        if let Some(edit) = present.and_then(|present| self.edit_for(present, &after)) {
+            add_edit(&mut self.records, id, edit);
+            self.len += 1;
+            // This has the same effect, and leaves the page decoded for the next change.
+            self.apply(Record::PartitionChanged(id, after));
+        } else {
+            self.push(Record::PartitionChanged(id, after));
+        }
+        lead
+    }
+
+    /// As [`Self::change`] of each partition for which `decide` gives a new state, but quicker. In return,
+    /// `decide` may find other partitions unchanged.
+    pub fn change_each(
+        &mut self,
+        decide: impl Fn(&Self, PartitionId, &Partition) -> Option<Partition>,
+        mut note: impl FnMut(Lead),
+    ) {
+        let (image, mut edits) = (self.image.clone(), Vec::new());
+        for (id, before) in image.partitions() {
+            let Some(mut after) = decide(self, id, before) else { continue };
+            note(self.complete_change(id, before, &mut after));
+            if let Some(edit) = self.edit_for(before, &after) {
+                add_edit(&mut edits, id, edit);
+                self.len += 1;
+            } else {
+                self.push(Record::PartitionChanged(id, after));
+            }
+        }
+        edits.iter().for_each(|record| self.apply(record.clone()));
+        self.records.extend(edits);
+    }
+
+    /// Every change goes through this, so it raises its partition's version, and every new leader the epoch.
+    fn complete_change(&mut self, id: PartitionId, before: &Partition, after: &mut Partition) -> Lead {
         after.version = before.version.wrapping_add(1);
         // A replica that was removed and is added again must not be vouched for on its old progress.
         let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
@@ -180,8 +231,7 @@ impl<'a> Draft<'a> {
         {
             replica.missing_disk = None;
         }
-        assert_is_sound(before, &after);
-        self.push(Record::PartitionChanged(id, after));
+        assert_is_sound(before, after);
         lead
     }
 
@@ -222,6 +272,19 @@ impl<'a> Draft<'a> {
 
     pub fn into_records(self) -> Vec<Record> {
         self.records
+    }
+}
+
+fn add_edit(records: &mut Vec<Record>, id: PartitionId, edit: PartitionEdit) {
+    if let Some(Record::PartitionsEdited(first, edits)) = records.last_mut()
+        && first.topic == id.topic
+        && let Some(gap @ ..=LONGEST_GAP) =
+            (id.index as usize).checked_sub(first.index as usize + edits.len())
+    {
+        edits.resize(edits.len() + gap, PartitionEdit::NONE);
+        edits.push(edit);
+    } else {
+        records.push(Record::PartitionsEdited(id, vec![edit]));
     }
 }
 

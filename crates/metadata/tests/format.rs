@@ -134,6 +134,7 @@ fn one_of_each_kind() -> Vec<Record> {
             shoal_metadata::Mirror { source: "far".into(), first_epoch: LeaderEpoch(42), is_promoted: true }
                 .into(),
         ),
+        Record::PartitionsEdited(id, vec![decode(&encode(&0b10_1011_u16)).unwrap()]),
     ]
 }
 
@@ -196,7 +197,8 @@ fn records_and_images_keep_their_bytes() {
         kind 45: cde8915c
         kind 46: e940e9c2
         kind 47: a5779a52
-        image: d843ed7c
+        kind 48: c4093ca2
+        image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, ProducerOwner};
 use shoal_coordinator::Ticket;
+use shoal_status::Standstill;
 
 pub struct Asked<'a> {
     pub ticket: Ticket,
@@ -70,6 +71,8 @@ pub enum Answer {
     Described(Description),
     /// The ids of this partition of the topic.
     Listed(u32, Vec<(String, Summary)>),
+    /// `None` while the markers of a commit are under way.
+    Paused(Option<Standstill>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,14 +11,17 @@ LONG_WAIT_MS = 3000
 
 
 class Run:
-    def __init__(self, folder):
-        files = sorted(folder.rglob("*.json.gz"))
+    def __init__(self, folder, pattern="*.json.gz"):
+        files = sorted(folder.rglob(pattern))
         self.machines = [json.loads(gzip.decompress(file.read_bytes())) for file in files]
         self.plan = self.machines[0]["plan"]
         self.seconds = range(self.plan["scenario"]["seconds"])
-        self.shares = [machine for machine in self.machines if machine.get("load")]
+        self.shares = [share for machine in self.machines if machine.get("load") for share in self.shares_of(machine)]
         self.waits = [together(share["load"]["waits"][second] for share in self.shares) for second in self.seconds]
         self.views, self.events = self.gathered("views"), self.gathered("events")
+
+    def shares_of(self, machine):
+        return [machine]
 
     def gathered(self, key):
         return [item for machine in self.machines for item in machine.get(key, [])]
@@ -115,6 +118,18 @@ class Run:
             **{name: on_machines(name, max) for name in ("late_ms", "sync_ms", "round_trip_ms")},
             "knocks_lost": on_machines("knocks_lost", sum),
         }
+
+
+def keep(folder, summary):
+    """Writes it beside the folder, with a line for each key, and returns that file."""
+    lines = (f"{json.dumps(key)}: {json.dumps(value)}" for key, value in summary.items())
+    file = folder.with_name(f"{folder.name}.json")
+    file.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    return file
+
+
+def wait(ms):
+    return "none" if ms is None else "failed" if ms >= 1e6 else f"{ms / 1000:.1f} s" if ms >= 1000 else f"{ms:.0f} ms"
 
 
 def spread(ordered):

@@ -3,6 +3,7 @@
 mod describe;
 mod hang_ups;
 mod offsets;
+mod pause;
 mod producing;
 
 use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};

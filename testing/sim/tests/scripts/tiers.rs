@@ -5,6 +5,7 @@ use shoal_metadata::{Request, Tier};
 use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
+use crate::restores::back_up;
 
 const JOBS: &str = "tier: jobs";
 const CHECKED: &str = "clients: look-ups by time checked";
@@ -99,6 +100,53 @@ fn an_upload_of_records_that_were_lost_is_never_served() {
     }
 }
 
+/// Seed 160006705 of 757a416d.
+#[test]
+fn an_object_is_found_behind_a_page_of_uploads_that_were_lost() {
+    let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();
+    apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+        (producer.record_bytes, producer.least_record_bytes) = (300, 300);
+        while producer.write().await < 80 {}
+        sim.expect(secs(15), "they are uploaded", || sim.objects().len() >= 80).await;
+
+        sim.waive("t");
+        sim.lose_requests(A, |_| false);
+        lose_every_log(sim, &partition).await;
+        sim.scribble(&partition, 100).await;
+        await_trimming(sim, &partition, 100).await;
+        let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(Vec::from_iter(served.iter().map(|it| it.header().end_offset())), [100]);
+    });
+}
+
+/// By the old metadata C is out of sync, and by now its log is empty.
+#[test]
+fn a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        drop_follower(sim, &partition, C).await;
+        let backups = back_up(sim);
+        sim.start(C);
+        sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.unwrap();
+        sim.expect(FAILOVER, "it has moved", || !sim.state_of(&partition).unwrap().is_moving()).await;
+        [A, B].into_iter().for_each(|broker| sim.crash(broker));
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.sleep(secs(8)).await;
+        sim.force_leaders().await;
+        sim.settle().await;
+        let served = sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(served.last().map(|it| it.header().end_offset()), Some(10));
+    });
+}
+
 #[test]
 fn objects_that_old_metadata_does_not_know_are_found_again() {
     for known in [0, 10] {
@@ -108,7 +156,7 @@ fn objects_that_old_metadata_does_not_know_are_found_again() {
                 write_and_trim(sim, &partition, &mut producer, known).await;
             }
             sim.settle().await;
-            let backups = Vec::from_iter(sim.brokers().into_iter().map(|it| sim.copy_disks(it)));
+            let backups = back_up(sim);
             write_and_trim(sim, &partition, &mut producer, 30).await;
             sim.allow_alarms();
             sim.brokers().into_iter().for_each(|it| sim.cut_power(it));
@@ -120,6 +168,56 @@ fn objects_that_old_metadata_does_not_know_are_found_again() {
             sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(30)).await;
         });
     }
+}
+
+#[test]
+fn a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        let backups = back_up(sim);
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "it has moved", || sim.leader_of(&partition) == Some(B)).await;
+        sim.crash(A);
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        sim.sleep(secs(2)).await;
+
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.all_but(&[B]).into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.start(B);
+        sim.expect(FOR_GOOD, "an alarm is raised", || sim.image().losses().open() > 0).await;
+    });
+}
+
+/// The disks let go only of the older half of an object, and another leader has written the newer.
+#[test]
+fn an_object_that_is_found_again_in_part_costs_no_local_record() {
+    script(with_store(3), async |sim| {
+        let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+        let set = async |name, value: &str| sim.configure_topic("t", &[(name, value.to_owned())]).await;
+        set("remote.log.copy.disable", "true").await;
+        set("local.retention.ms", "60000").await;
+        while producer.write().await < 4 {}
+        sim.sleep(secs(70)).await;
+        sim.crash(sim.leader_of(&partition).unwrap());
+        sim.heal();
+        while producer.write().await < 9 {}
+        sim.settle().await;
+        let backups = back_up(sim);
+        set("remote.log.copy.disable", "false").await;
+        await_trimming(sim, &partition, 5).await;
+        sim.sleep(secs(1)).await;
+
+        blackout(sim);
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.expect(FOR_GOOD, "the object is found", || tier_of(sim).end == 5).await;
+        sim.expect_throughout(secs(5), "nothing is set aside", || sim.image().losses().open() == 0).await;
+        sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(10)).await;
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A team moves from a running Apache Kafka, as docs/coming-from-kafka.md says.
 
+use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::{fs, io, thread};
@@ -100,6 +101,16 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 
+    // If Kafka is killed while it ends a transaction, that may get the next one's outcome. The copy must show what Kafka shows.
+    let mut survey = Application::start(&folder, "survey", &kafka.address);
+    survey.stop();
+    let payments = BTreeSet::from_iter(survey.told("read"));
+    let (paid, orders): (BTreeSet<_>, _) =
+        producer.told("wrote").into_iter().partition(|it| it.starts_with("payments "));
+    let torn = Vec::from_iter(paid.symmetric_difference(&payments));
+    assert!(torn.len() <= 20, "Kafka has more than one transaction wrong: {torn:?}");
+    let kept = Vec::from_iter(orders.into_iter().chain(payments));
+
     drop(kafka);
     *name.lock().unwrap() = cluster.layout().address(0).to_string();
     fs::remove_file(folder.join("pause")).unwrap();
@@ -110,7 +121,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     new_producer.stop();
     lingerer.stop();
 
-    let written = [&producer, &new_producer, &lingerer].map(|it| it.told("wrote")).concat();
+    let written = [kept, new_producer.told("wrote"), lingerer.told("wrote")].concat();
     let read = |new_consumer: &Application| [consumer.told("read"), new_consumer.told("read")].concat();
     eventually("the group's last record", || read(&new_consumer).len() >= written.len());
     new_consumer.stop();
