@@ -1001,7 +1001,6 @@ Its excuse is tied to the client's own sign, so it is as strict towards the brok
 The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
 
 **The strict test is back,** since a broker [now ends that wait](bugs/librdkafka-hangs-after-a-blackout.md#what-a-broker-can-do). Its producer is a stock one again, without `metadata.recovery.strategy`, and never restarts itself.
-||||||| 6b2dacf5
 
 ## Before release 0.3.0
 
