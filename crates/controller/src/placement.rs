@@ -68,7 +68,8 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     };
     let mut groups = Vec::from_iter(leaders.into_iter().map(place_one));
     close_gaps(layout, &mut shares, &mut groups, Zeal::Gentle);
-    let fewest_firsts = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.firsts).min().unwrap_or(0);
+    let fewest_firsts =
+        layout.hosts.iter().filter(|host| !host.draining).map(|host| host.firsts).min().unwrap_or(0);
     close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing { fewest_firsts });
     groups.iter().map(|group| layout.brokers(group)).collect()
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::{ReassignmentRole, Image, QuorumStatus, QuotaKey};
+use shoal_metadata::{Image, QuorumStatus, QuotaKey, ReassignmentRole};
 
 use crate::{ShownState, Status, Traffic, Viewpoint};
 
@@ -174,8 +174,9 @@ impl Sample {
         };
         // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
         // Nor is it less ready for having got better.
-        let is_rejoining =
-            me.state == ShownState::CatchingUp && (self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN) || self.copies_behind_slow_links() >= me.copies_behind);
+        let is_rejoining = me.state == ShownState::CatchingUp
+            && (self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN)
+                || self.copies_behind_slow_links() >= me.copies_behind);
         (me.state != ShownState::Up && me.lag_ms.is_none() && !is_rejoining)
             .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
     }

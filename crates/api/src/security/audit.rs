@@ -7,7 +7,9 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
-use shoal_metadata::{Acl, AclFilter, Admin, Caller, Image, ListEdit, MirrorChange, NameFilter, Operation, ResourceKind};
+use shoal_metadata::{
+    Acl, AclFilter, Admin, Caller, Image, ListEdit, MirrorChange, NameFilter, Operation, ResourceKind,
+};
 
 use crate::failure::Failure;
 
@@ -182,7 +184,13 @@ mod tests {
     #[test]
     fn acls_are_told_in_words_and_their_names_stay_on_one_line() {
         let rule = Rule { host: "*".into(), operation: Operation::Write, allow: true };
-        let acl = Acl { kind: ResourceKind::Topic, name: "in\n".into(), prefixed: true, principal: "User:ann".into(), rule };
+        let acl = Acl {
+            kind: ResourceKind::Topic,
+            name: "in\n".into(),
+            prefixed: true,
+            principal: "User:ann".into(),
+            rule,
+        };
         assert_eq!(granting(&acl), r#"allow "User:ann" at host "*" Write on Topic prefix "in\n""#);
         let filter = AclFilter {
             kind: Some(acl.kind),
@@ -193,6 +201,9 @@ mod tests {
             operation: None,
             allow: Some(false),
         };
-        assert_eq!(removing(&filter), r#"remove all ACLs that deny, of "User:ann", on a Topic, with the name "in\n", as a prefix"#);
+        assert_eq!(
+            removing(&filter),
+            r#"remove all ACLs that deny, of "User:ann", on a Topic, with the name "in\n", as a prefix"#
+        );
     }
 }

@@ -186,7 +186,9 @@ impl Logins {
 
     /// What to ask of the controller, if the cluster has users and no key for decoys.
     pub fn proposal_of_decoy_key(&self) -> Option<Admin> {
-        let is_missing = self.unconfirmed.is_none() && self.access.decoy_key().is_none() && self.access.users().next().is_some();
+        let is_missing = self.unconfirmed.is_none()
+            && self.access.decoy_key().is_none()
+            && self.access.users().next().is_some();
         self.policy.passwords.as_ref().filter(|_| is_missing).map(Passwords::proposal_of_decoy_key)
     }
 

@@ -20,8 +20,12 @@ pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str
 
 fn locked_api(broker: u8) -> Api {
     let passwords = Some(Passwords::new(Entropy([1 + broker; 32]), Some(&Password::new(ADMIN_PASSWORD))));
-    let policy =
-        Policy { tokens: None, passwords, certificates: true, super_users: ["User:admin".into(), "User:ops".into()].into() };
+    let policy = Policy {
+        tokens: None,
+        passwords,
+        certificates: true,
+        super_users: ["User:admin".into(), "User:ops".into()].into(),
+    };
     Api::new(BrokerId(broker.into()), 1, policy)
 }
 

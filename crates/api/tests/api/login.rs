@@ -137,16 +137,25 @@ fn a_user_of_unconfirmed_metadata_learns_the_status_and_changes_nothing() {
     let mut cluster = Cluster::locked_and_unregistered(1);
     let current = cluster.image.clone();
     let credential = Some(Box::new(Credential::of_password(Hash::Sha256, &Password::new("pencil"), b"salt")));
-    let users = ["ops", "ann"].map(|user| Record::CredentialChanged { user: user.into(), hash: Hash::Sha256, credential: credential.clone() });
+    let users = ["ops", "ann"].map(|user| Record::CredentialChanged {
+        user: user.into(),
+        hash: Hash::Sha256,
+        credential: credential.clone(),
+    });
     cluster.commit_at(&[], users);
     let unconfirmed = Some(Box::new(std::mem::replace(&mut cluster.image, current)));
     cluster.brokers[0].api.handle_troubles(Troubles { unconfirmed, ..Troubles::default() });
     let [ops, ann] = ["ops", "ann"].map(|user| cluster.scram(Hash::Sha256, user, "pencil").0);
     let mut ask = |client, question: Question| {
-        let request = EnvelopeRequest::default().with_request_data(serde_json::to_vec(&question).unwrap().into());
+        let request =
+            EnvelopeRequest::default().with_request_data(serde_json::to_vec(&question).unwrap().into());
         cluster.call(client, 0, &request).error_code
     };
-    let codes = [ask(ops, Question::Status), ask(ann, Question::Status), ask(ops, Question::Excuse { absences: Vec::new() })];
+    let codes = [
+        ask(ops, Question::Status),
+        ask(ann, Question::Status),
+        ask(ops, Question::Excuse { absences: Vec::new() }),
+    ];
     let denied = ErrorCode::ClusterAuthorizationFailed.code();
     assert_eq!(codes, [0, denied, denied]);
 

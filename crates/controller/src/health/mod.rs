@@ -273,7 +273,8 @@ impl Health {
     fn replace_failing_leaders(&self, draft: &mut Draft, resignations: &mut Resignations) {
         let now = draft.now();
         let is_at_fault = |it: &Evidence| {
-            it.stall(now).is_some_and(|(stall, _)| stall.work.holds_up_writes()) || it.late.within(now, LATELY).is_some_and(|lag| lag.is_alone())
+            it.stall(now).is_some_and(|(stall, _)| stall.work.holds_up_writes())
+                || it.late.within(now, LATELY).is_some_and(|lag| lag.is_alone())
         };
         let failing =
             self.evidence.iter().filter(|(_, it)| it.fails_writes.within(now, LATELY) == Some(true));

@@ -21,10 +21,20 @@ impl Replicas {
     /// The leaders that may have dropped us for no other reason than a slow link. There are none until we have caught up.
     pub fn slow_peers(&mut self, now: Now) -> Vec<BrokerId> {
         let (image, me) = (&self.cx.image, self.cx.me.id);
-        let is_trusted = |&id: &PartitionId| image.partition(id).and_then(|it| it.replica(me)).is_none_or(|it| it.replica_state == ReplicaState::Trusted);
-        self.has_caught_up = image.broker_state(me).is_some_and(|it| it == BrokerState::Serving || it.lag().is_some())
-            && (self.has_caught_up || self.roles.keys().all(is_trusted));
-        let slow = self.cx.links.peers().filter(|peer| peer.harm.slow_at.is_some_and(|at| now.at - at < SLOW_LINK_MATTERS_FOR));
+        let is_trusted = |&id: &PartitionId| {
+            image
+                .partition(id)
+                .and_then(|it| it.replica(me))
+                .is_none_or(|it| it.replica_state == ReplicaState::Trusted)
+        };
+        self.has_caught_up =
+            image.broker_state(me).is_some_and(|it| it == BrokerState::Serving || it.lag().is_some())
+                && (self.has_caught_up || self.roles.keys().all(is_trusted));
+        let slow = self
+            .cx
+            .links
+            .peers()
+            .filter(|peer| peer.harm.slow_at.is_some_and(|at| now.at - at < SLOW_LINK_MATTERS_FOR));
         slow.filter(|_| self.has_caught_up).map(|peer| peer.who.id).collect()
     }
 

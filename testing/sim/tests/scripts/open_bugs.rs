@@ -1,9 +1,7 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{
-    Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
-};
+use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 use crate::cast::*;
 use crate::starvation::{deafen, failovers};

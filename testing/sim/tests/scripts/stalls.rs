@@ -658,7 +658,11 @@ fn is_replaced_if_stalled_again_and_again(stall: fn(&Sim), length_ms: u64, relie
 
 #[test]
 fn a_leader_whose_wal_is_late_for_nearly_three_seconds_again_and_again_is_replaced() {
-    is_replaced_if_stalled_again_and_again(|sim| sim.delay_jobs(A, JobKind::Wal, ms(2800)), 2700, |sim| sim.delay_jobs(A, JobKind::Wal, ms(0)));
+    is_replaced_if_stalled_again_and_again(
+        |sim| sim.delay_jobs(A, JobKind::Wal, ms(2800)),
+        2700,
+        |sim| sim.delay_jobs(A, JobKind::Wal, ms(0)),
+    );
 }
 
 #[test]
