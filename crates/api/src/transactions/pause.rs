@@ -13,7 +13,7 @@ use crate::Api;
 use crate::handler::Call;
 
 pub(super) fn pause(tag: &[u8], api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-    let Transactions { coordinator, inquiries } = &mut api.transactions;
+    let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
     let shards = replicas.image().topic_named(TOPIC).map_or(0, |topic| topic.partitions.len());
     let allowed = if shards == 0 { Ok(()) } else { to.rights.on_cluster(replicas.image(), Operation::Alter) };
     let ms = allowed.and(tag.try_into().map(u32::from_be_bytes).map_err(|_| ErrorCode::InvalidRequest));
