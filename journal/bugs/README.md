@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (310)
+## Fixed (311)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -33,7 +33,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
-  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
+  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](successor-forgets-the-blackout.md),
   [survivor-is-not-asked](survivor-is-not-asked.md), [three-seeds-lose-records](three-seeds-lose-records.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),

@@ -72,6 +72,15 @@ impl Led {
         }
     }
 
+    /// By the word of the object that holds the offset, or nothing if there is none.
+    fn bytes_before(&self, log: &Log, listing: &Listing, offset: Offset) -> u64 {
+        match listing.holder_of(log, offset).map(|it| it.object.name) {
+            _ if offset == self.wanted.end => self.wanted.bytes,
+            Some(name) if name.base == offset => name.bytes_before,
+            name => name.map_or(0, |it| tier_up_to(&it).bytes),
+        }
+    }
+
     pub(super) fn handle_sweep(&mut self, log: &Log, time: ClusterTime, recorded: Tier, listing: &Listing) {
         (self.expiry.swept, self.expiry.oldest) = ((recorded.start, recorded.end), None);
         let (mut offset, mut expired) = (self.wanted.start, self.wanted.start);
@@ -81,7 +90,10 @@ impl Led {
                 offset = listing.next_boundary(offset);
                 continue;
             };
-            let holder = Holder { until: holder.until.min(self.wanted.end), ..holder };
+            let mut holder = Holder { until: holder.until.min(self.wanted.end), ..holder };
+            // It may stand in for a missing object, and be of a deposed leader that had counted fewer bytes before it.
+            let (counted, name) = (self.bytes_before(log, listing, holder.until), &mut holder.object.name);
+            name.bytes_before = name.bytes_before.max(counted.saturating_sub(name.bytes));
             self.expiry.oldest.get_or_insert(holder);
             if self.time_left(log, time, &holder) != Some(Duration::ZERO) {
                 break;

@@ -220,6 +220,40 @@ fn an_object_that_is_found_again_in_part_costs_no_local_record() {
     });
 }
 
+/// Seed 160055053 of 8960b1b6. A has let records expire that it never uploaded, so its objects count fewer bytes before them.
+#[test]
+fn an_object_of_a_deposed_leader_does_not_expire_early_in_the_place_of_a_missing_one() {
+    let lowered = [("tier: bytes of an object", 1)].into();
+    apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        let set = async |name, value: &str| {
+            sim.configure_topic("t", &[(name, value.to_owned())]).await;
+            sim.sleep(secs(5)).await;
+        };
+        sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+        set("remote.log.copy.disable", "true").await;
+        set("segment.bytes", "1024").await;
+        (producer.record_bytes, producer.least_record_bytes) = (1100, 1100);
+        while producer.write().await < 19 {}
+        set("retention.bytes", "5000").await;
+        set("remote.log.copy.disable", "false").await;
+        let first_kept = 20 - sim.objects().len() as Offset;
+        assert!((1..20).contains(&first_kept));
+        let stand_in = sim.objects().remove(0);
+
+        set("retention.bytes", "-1").await;
+        sim.crash(A);
+        sim.lose_requests(A, |_| false);
+        sim.heal();
+        await_trimming(sim, &partition, 20).await;
+        let (offsets, _) = stand_in.rsplit_once('.').unwrap();
+        let replaced = sim.objects().into_iter().find(|it| it.starts_with(offsets) && *it != stand_in);
+        sim.harm_object(&replaced.unwrap(), |_| None);
+        set("retention.bytes", &((20 - first_kept) * 1100).to_string()).await;
+        assert_eq!(tier_of(sim).start, first_kept);
+    });
+}
+
 #[test]
 fn a_lone_leader_that_is_reverted_with_its_memory_uses_no_uploaded_offset_again() {
     apart_on(with_store(8), async |sim| {
