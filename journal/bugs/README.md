@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (311)
+## Fixed (312)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -117,9 +117,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [limping-leader](limping-leader.md), [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md),
   [long-probation](long-probation.md), [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md),
   [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
-  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [move-ends-below-minimum](move-ends-below-minimum.md),
-  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
+  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md),
+  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
+  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [never-catches-up](never-catches-up.md),
+  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md),
   [reassignment-undone](reassignment-undone.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),

@@ -109,7 +109,12 @@ impl Log {
     /// Formats up to 8 noted no basis. This is as much of it as their logs show.
     pub(crate) fn infer_basis(&mut self) {
         if self.provenance().whole_from() == 0 {
-            self.raise_basis(self.compacted().clean_before().max(self.state.cleaning.gaps_before));
+            let mut gaps_before = self.state.cleaning.gaps_before;
+            // A later format's gap may be a mirror's, in a tail that the next leader lacks.
+            if self.reign_at(gaps_before - 1).is_some_and(|it| it.writer.is_some()) {
+                gaps_before = gaps_before.min(self.committed());
+            }
+            self.raise_basis(self.compacted().clean_before().max(gaps_before));
         }
     }
 

@@ -292,6 +292,16 @@ fn a_batch_that_compaction_has_thinned_counts_as_a_gap() {
     assert_eq!(inferred(&mut rig), 2);
 }
 
+/// Seed 160049626 of 8960b1b6. A follower whose basis is cut off counts as outdated, and loses its stamp.
+#[test]
+fn a_gap_that_a_mirror_has_left_among_uncommitted_batches_is_no_basis() {
+    let (mut rig, epoch) = (Rig::new(keep_all()), LeaderEpoch(1));
+    rig.store.expect(P, shoal_storage::History::of_leader(epoch, shoal_base::Incarnation(7), 0));
+    rig.store.append(rig.now, P, NewBatch::wrap(&[0; 10], 1, 0, None).place(5, epoch));
+    rig.settle();
+    assert_eq!(rig.after_power_cut(0).log().provenance().whole_from(), 0);
+}
+
 /// One log compacts and purges, while its twin cannot, being damaged in the batch that has the tombstone.
 #[test]
 fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {
