@@ -102,6 +102,9 @@ impl Leader {
         if follower.is_full && !more {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
         }
+        if !more {
+            self.watch(cx);
+        }
         Fed::Piece { batches: batches.len(), bytes, hurry, more }
     }
 

@@ -153,12 +153,14 @@ impl Progress {
         self.replica_state != ReplicaState::Behind
     }
 
-    /// Whether its `ReplicaState` may be about to change.
-    pub fn is_unsettled(&self) -> bool {
+    /// Whether its `ReplicaState` may be about to change. That of one which is catching up cannot, until it has been sent
+    /// the whole log.
+    pub fn is_unsettled(&self, log_end: Offset) -> bool {
         match (self.replica_state, &self.feed) {
             (ReplicaState::Trusted, Feed::Damaged) | (ReplicaState::Suspect, _) => self.live,
             (ReplicaState::Trusted, _)
             | (ReplicaState::Behind, Feed::None | Feed::Ended { .. } | Feed::Unfit { .. }) => self.joining,
+            (ReplicaState::Behind, &Feed::Streaming { sent, .. }) if sent < log_end && !self.joining => false,
             (ReplicaState::Behind, _) => self.live,
         }
     }
