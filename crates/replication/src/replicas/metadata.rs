@@ -21,7 +21,7 @@ impl Replicas {
             }
         }
         debug_assert!(image.index >= self.cx.image.index, "a run's metadata does not go back");
-        self.cx.image = image.clone();
+        let (earlier, roles_before) = (std::mem::replace(&mut self.cx.image, image.clone()), self.roles.len());
         self.note_changes(delta);
         self.cx.tiering.handle_image();
         self.cx.store.set_version(image.version);
@@ -58,7 +58,17 @@ impl Replicas {
             topic.election_histories.keys().map(|&index| PartitionId { topic: topic.id, index })
         });
         self.strays.note_expected(&self.cx, with_election_history.chain(delta.partitions.iter().copied()));
-        if !touched.is_empty() {
+        // Finding partners passes over every role, and most entries only change some leaders or ISRs.
+        let keeps_its_replicas = |&id: &PartitionId| {
+            earlier.partition(id).zip(image.partition(id)).is_some_and(|(was, is)| was.brokers().eq(is.brokers()))
+        };
+        let has_same_partners = || {
+            !delta.everything
+                && delta.brokers.is_empty()
+                && self.roles.len() == roles_before
+                && touched.iter().all(keeps_its_replicas)
+        };
+        if !touched.is_empty() && !has_same_partners() {
             self.find_partners(&image);
         }
         // Writes are waiting until such a follower has been dropped.
