@@ -6,56 +6,64 @@
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-/// The most that one turn moves.
-const TURN_BYTES: usize = 256 << 10;
-/// No turn begins while so much is at the device. With two turns, the device works on one while the other is copied.
-const AT_THE_DEVICE: usize = 2 * TURN_BYTES;
+use crate::depth::Depth;
+
+/// A greater depth is shared by two turns, so that the device works on one while the other is copied.
+const WORTH_A_TURN: usize = 256 << 10;
 /// After so long without a write, nobody can suffer.
 const IDLE: Duration = Duration::from_secs(1);
-/// If no turn has ended in this time, those under way are stuck, as on a bad block. They must not stop all others.
+/// Turns that keep the next waiting for so long are stuck, as on a bad block. They then count no longer.
 const STUCK: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Turns {
+    /// Held by whoever is next. So a thread that has just had a turn cannot take another before those that wait.
+    next: Mutex<()>,
     state: Mutex<State>,
     has_room: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    last_write: Option<Instant>,
+    depth: Depth,
+    last_sync: Option<Instant>,
+    /// Of the turns under way that have begun since the last were found stuck.
     bytes: usize,
-    ended: u64,
+    times_stuck: u64,
 }
 
 /// Leave to read or write so many bytes, until it is dropped.
 pub struct Turn<'a> {
     bytes: usize,
-    among: Option<&'a Turns>,
+    /// With their `times_stuck` when it began.
+    among: Option<(&'a Turns, u64)>,
 }
 
 impl Turns {
-    pub fn note_writers(&self) {
-        self.state().last_write = Some(Instant::now());
+    pub fn time_sync(&self, bytes: usize, sync: &mut dyn FnMut()) {
+        let (is_behind_old_data, began) = (self.state().bytes > 0, Instant::now());
+        sync();
+        let (ended, mut state) = (Instant::now(), self.state());
+        state.last_sync = Some(ended);
+        state.depth.note_sync(bytes, ended - began, is_behind_old_data);
     }
 
     pub fn take(&self, wanted: usize) -> Turn<'_> {
-        let mut state = self.state();
-        if state.last_write.is_none_or(|at| at.elapsed() >= IDLE) {
+        let _next = self.next.lock().expect("nothing panics under this lock");
+        let state = self.state();
+        if state.last_sync.is_none_or(|at| at.elapsed() >= IDLE) {
             return Turn::free(wanted);
         }
-        let mut ended_before = None;
-        while state.bytes >= AT_THE_DEVICE && ended_before.replace(state.ended) != Some(state.ended) {
-            let is_full = |state: &mut State| state.bytes >= AT_THE_DEVICE;
-            state = self
-                .has_room
-                .wait_timeout_while(state, STUCK, is_full)
-                .expect("nothing panics under this lock")
-                .0;
+        let depth = state.depth.bytes();
+        let bytes = wanted.min(depth).min(WORTH_A_TURN.max(depth / 2));
+        let is_full = |state: &mut State| state.bytes + bytes > depth;
+        let (mut state, wait) =
+            self.has_room.wait_timeout_while(state, STUCK, is_full).expect("nothing panics under this lock");
+        if wait.timed_out() {
+            (state.bytes, state.times_stuck) = (0, state.times_stuck + 1);
         }
-        let bytes = wanted.min(TURN_BYTES);
         state.bytes += bytes;
-        Turn { bytes, among: Some(self) }
+        Turn { bytes, among: Some((self, state.times_stuck)) }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -76,9 +84,9 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        if let Some(turns) = self.among {
+        if let Some((turns, times_stuck)) = self.among {
             let mut state = turns.state();
-            (state.bytes, state.ended) = (state.bytes - self.bytes, state.ended + 1);
+            state.bytes -= if state.times_stuck == times_stuck { self.bytes } else { 0 };
             drop(state);
             turns.has_room.notify_one();
         }
@@ -90,17 +98,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn turns_are_few_and_small_only_beside_writers_and_stuck_ones_stop_no_other() {
+    fn turns_are_small_only_beside_writers_and_a_stuck_one_stops_no_other() {
         let turns = Turns::default();
         let free = [(); 3].map(|()| turns.take(1 << 30));
         assert!(free.iter().all(|turn| turn.bytes() == 1 << 30));
 
-        turns.state().last_write = Some(Instant::now() + Duration::from_secs(3600));
-        let stuck = [100, 1 << 30, 1 << 30].map(|wanted| turns.take(wanted));
-        assert_eq!(stuck.each_ref().map(Turn::bytes), [100, TURN_BYTES, TURN_BYTES]);
-        let asked = Instant::now();
-        drop((turns.take(1), stuck));
+        turns.state().last_sync = Some(Instant::now() + Duration::from_secs(3600));
+        let (stuck, asked) = (turns.take(1 << 30), Instant::now());
+        assert_eq!(stuck.bytes(), Depth::default().bytes());
+        let next = turns.take(1);
         assert!(asked.elapsed() >= STUCK);
+        assert_eq!(turns.state().bytes, 1);
+        drop((next, stuck));
         assert_eq!(turns.state().bytes, 0);
     }
 }

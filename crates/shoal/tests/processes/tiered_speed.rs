@@ -37,6 +37,8 @@ fn fill(cluster: &Cluster, topic: &str, partitions: i32, records: usize, local_m
         records / 10_000
     );
     cluster.shell(&format!("for p in $(seq 0 {}); do {write} -p $p & done; wait", partitions - 1));
+    let described = cluster.shell(&format!("shoal topic describe {topic}"));
+    assert_eq!(described.matches(&format!(" {records}\n")).count(), partitions as usize, "{described}");
     let uploaded =
         || total(cluster, "shoal_not_uploaded_bytes") < (partitions as u64 * local_mb.max(4)) << 19;
     sleep(Duration::from_secs(3));
@@ -72,35 +74,39 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[test]
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
+    /// In each round all is well, the store is away, its backlog is uploaded, and a consumer replays.
+    const SECONDS: [u64; 5] = [0, 10, 70, 76, 86];
+    const ROUNDS: [u64; 3] = [12, 98, 184];
     let (s3, cluster) = start();
-    fill(&cluster, "old", 12, 200_000, 0);
+    fill(&cluster, "old", 12, 120_000, 0);
     s3.set_weather(FAR);
     // The load writes 100,000 records of 240 bytes a second.
     cluster.shell("shoal quota set --for-client replay --consume 16000000");
-    let words = "bench --rate 100000 --warm-up 5 --seconds 150 --during 0-15,20-40,40-100,100-120,125-150";
-    // Whatever else the machine does then shows in a cluster without a store too.
-    let control = Cluster::of(3);
-    let [mut bench, mut control_bench] = [&cluster, &control].map(|it| start_bench(it, words));
-    let began = Instant::now() + Duration::from_secs(5);
+    let parts = ROUNDS
+        .iter()
+        .flat_map(|at| SECONDS.windows(2).map(move |it| format!(",{}-{}", at + it[0], at + it[1])));
+    let words =
+        format!("bench --rate 100000 --warm-up 5 --seconds 270 --during 0-10{}", String::from_iter(parts));
+    let (mut bench, began) = (start_bench(&cluster, &words), Instant::now() + Duration::from_secs(5));
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
-    at(15);
-    let set = "remote.storage.enable=true local.retention.ms=60000";
-    configure_bench(&cluster, set);
-    at(40);
-    s3.set_weather(Weather::Silent);
-    at(100);
-    s3.set_weather(FAR);
-    at(122);
-    let _consumer = replay(&cluster, "replay", "-t old");
-    at(125);
-    let downloaded = total(&cluster, "shoal_downloaded_bytes_total");
-    at(150);
-    let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) as f64 / MB / 25.0;
-    println!(
-        "not tiered; tiered; the store is away; it is back; a replay of {rate:.0} MB/s\n{}",
-        bench.succeeds()
-    );
-    println!("the same load on a cluster without a store\n{}", control_bench.succeeds());
+    at(10);
+    configure_bench(&cluster, "remote.storage.enable=true local.retention.ms=20000");
+    for round in ROUNDS {
+        at(round + SECONDS[1]);
+        s3.set_weather(Weather::Silent);
+        at(round + SECONDS[2]);
+        let backlog = total(&cluster, "shoal_not_uploaded_bytes");
+        s3.set_weather(FAR);
+        at(round + SECONDS[3]);
+        let (left, downloaded) =
+            (total(&cluster, "shoal_not_uploaded_bytes"), total(&cluster, "shoal_downloaded_bytes_total"));
+        let _consumer = replay(&cluster, "replay", "-t old");
+        at(round + SECONDS[4]);
+        let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) / (SECONDS[4] - SECONDS[3]);
+        let [backlog, left, rate] = [backlog, left, rate].map(|bytes| bytes / MB as u64);
+        println!("the backlog fell from {backlog} to {left} MB; the replay read {rate} MB/s");
+    }
+    println!("not tiered, and then three times: well, away, back, a replay\n{}", bench.succeeds());
 }
 
 #[test]
@@ -110,10 +116,15 @@ fn replays_with_30_ms_for_each_request() {
     fill(&cluster, "one", 1, 2_000_000, 0);
     fill(&cluster, "many", 12, 400_000, 0);
     s3.set_weather(FAR);
+    (0..3).for_each(|_| time_replays(&s3, &cluster));
+}
+
+fn time_replays(s3: &S3, cluster: &Cluster) {
+    cluster.shell(&format!("cd {} && rm -f one.log many*.log java.log", cluster.folder.join("").display()));
     let expect = |consumer: &mut Process, records| {
         assert!(consumer.succeeds().lines().map(|it| it.parse::<usize>().unwrap()).eq(0..records));
     };
-    let (began, mut consumer) = (Instant::now(), replay(&cluster, "one", "-t one"));
+    let (began, mut consumer) = (Instant::now(), replay(cluster, "one", "-t one"));
     consumer.await_exit(began + PATIENCE);
     println!("librdkafka, one partition: {} MB/s", mb_a_second(2_000_000, began));
     expect(&mut consumer, 2_000_000);
@@ -128,16 +139,16 @@ fn replays_with_30_ms_for_each_request() {
         report.lines().rfind(|it| it.contains(", 2000000, ")).unwrap().split(", ").nth(8).unwrap()
     );
 
-    let (began, before) = (Instant::now(), total(&cluster, "shoal_downloaded_bytes_total"));
+    let (began, before) = (Instant::now(), total(cluster, "shoal_downloaded_bytes_total"));
     let mut consumers =
-        Vec::from_iter((0..12).map(|it| replay(&cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
+        Vec::from_iter((0..12).map(|it| replay(cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
     consumers.iter_mut().for_each(|it| _ = it.await_exit(began + PATIENCE));
     println!("twelve consumers: {} MB/s", mb_a_second(4_800_000, began));
     consumers.iter_mut().for_each(|it| expect(it, 400_000));
     sleep(Duration::from_secs(1));
     println!(
         "read for each byte served: {:.2}",
-        (total(&cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
+        (total(cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
     );
 
     // Three clients, as the brokers are, each with as many requests under way as a broker may have.
