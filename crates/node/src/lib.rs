@@ -9,6 +9,7 @@
 //! simulator from a seed. Both leave it to a [`Scheduler`] whose request goes in next.
 
 mod between;
+pub mod clients;
 mod control;
 mod data;
 mod scheduler;

@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use mio::Registry;
+use shoal_base::Frame;
+use shoal_node::clients::{Ahead, Transport};
 use shoal_node::{ConnectionId, Incoming, Malformed, Request};
 
 use crate::clock;
@@ -18,24 +20,11 @@ use crate::net::{Framed, Readiness, Scratch, Stream};
 const MAX_REQUEST_BYTES: usize = 100 << 20;
 /// Ample for a name and a password.
 const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
-/// For how long a request's batches are tried. Most honest ones need a hundredth of this.
-pub const ALLOWANCE: Duration = Duration::from_millis(3);
-/// The same for a connection whose last request needed the pool.
-pub const SHORT_ALLOWANCE: Duration = Duration::from_micros(200);
 
 pub struct Connection {
-    pub framed: Framed,
+    framed: Framed,
     /// One that the scheduler has yet to hear of. It follows the frames that have arrived whole.
     failure: Option<io::Error>,
-}
-
-/// What an I/O thread finds next.
-pub enum Ahead {
-    Request(Request),
-    Incomplete,
-    /// It stays in the connection, as does the next.
-    NotOurs,
-    TooCostly,
 }
 
 impl Connection {
@@ -43,46 +32,48 @@ impl Connection {
         Self { framed: Framed::new(stream), failure: None }
     }
 
-    /// With the loop of the thread that has taken it over.
-    pub fn register(&mut self, registry: &Registry, id: ConnectionId) {
+    pub fn note(&mut self, readiness: Readiness) {
+        self.framed.stream.note(readiness);
+    }
+}
+
+impl Transport for Connection {
+    type Registry = Registry;
+    type Scratch = Scratch;
+
+    fn register(&mut self, registry: &Registry, id: ConnectionId) {
         if let Err(error) = self.framed.stream.register(registry, Source::Client.token(id.0)) {
             self.fail(error);
         }
     }
 
-    pub fn deregister(&mut self, registry: &Registry) {
+    fn deregister(&mut self, registry: &Registry) {
         if let Err(error) = self.framed.stream.deregister(registry) {
             self.fail(error);
         }
     }
 
-    pub fn note(&mut self, readiness: Readiness) {
-        self.framed.stream.note(readiness);
-    }
-
-    pub fn fail(&mut self, error: io::Error) {
+    fn fail(&mut self, error: io::Error) {
         self.failure.get_or_insert(error);
     }
 
-    pub fn is_sound(&self) -> bool {
+    fn is_sound(&self) -> bool {
         self.failure.is_none() && !self.framed.stream.has_hung_up()
     }
 
-    pub fn has_input(&self) -> bool {
+    fn has_input(&self) -> bool {
         self.framed.stream.is_readable() || self.framed.has_frame() || self.failure.is_some()
     }
 
-    pub fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+    fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
         self.failure.take().map_or_else(|| self.framed.fill(scratch).map(drop), Err)
     }
 
-    /// `was_costly` says that the last request needed the pool, so that this one probably does too.
-    pub fn take(&mut self, is_stranger: bool, was_costly: bool) -> io::Result<Option<Incoming>> {
+    fn take(&mut self, is_stranger: bool, allowance: Duration) -> io::Result<Option<Incoming>> {
         if is_stranger {
             let Some(frame) = self.framed.next_frame(MAX_STRANGERS_REQUEST_BYTES)? else { return Ok(None) };
             return Ok(Some(Incoming::Request(Request::parse_login(frame).map_err(malformed)?)));
         }
-        let allowance = if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE };
         if let Some(parsed) = self.framed.peek_frame().and_then(|frame| try_for(allowance, frame)) {
             self.framed.skip_frame();
             return Ok(Some(Incoming::Request(parsed.map_err(malformed)?)));
@@ -90,8 +81,7 @@ impl Connection {
         Ok(self.framed.next_frame(MAX_REQUEST_BYTES)?.map(Incoming::Costly))
     }
 
-    /// Takes only a write or a fetch that is well formed, and quick to parse.
-    pub fn parse_ahead(&mut self, allowance: Duration) -> Ahead {
+    fn parse_ahead(&mut self, allowance: Duration) -> Ahead {
         if self.framed.announced() > Some(Request::LARGEST_QUICK_FRAME) {
             return Ahead::TooCostly;
         }
@@ -110,6 +100,46 @@ impl Connection {
             Some(Err(_)) => Ahead::NotOurs,
             None => Ahead::TooCostly,
         }
+    }
+
+    fn send(&mut self, frame: Frame) {
+        self.framed.send(frame);
+    }
+
+    fn send_bytes(&mut self, bytes: &[u8]) {
+        self.framed.send_bytes(bytes);
+    }
+
+    fn flush(&mut self) {
+        self.framed.flush();
+    }
+
+    fn has_frame(&self) -> bool {
+        self.framed.has_frame()
+    }
+
+    fn bytes_to_write(&self) -> Option<usize> {
+        self.framed.bytes_to_write()
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.framed.stream.has_hung_up()
+    }
+
+    fn is_broken(&self) -> bool {
+        self.framed.stream.is_broken()
+    }
+
+    fn is_acknowledged(&self) -> bool {
+        self.framed.stream.is_acknowledged()
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.framed.unwritten_bytes()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.framed.held_bytes()
     }
 }
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::Frame;
 use shoal_node::{DataInput, LinkId};
 
-use super::io_threads::{IoThreads, Order, Reports};
+use super::io_threads::{IoThreads, LinkOrder, Reports};
 use crate::net::Scratch;
 use crate::peer::{Arrival, Channel, Channels};
 
@@ -74,7 +74,7 @@ impl Links {
             (Some(&Away::On(thread)), _) if place != Some(thread) => self.recall(threads, id),
             (None, Some(thread)) => {
                 if let Some(channel) = self.here.give_up(registry, id.0) {
-                    threads.orders(thread).list.push(Order::AdoptLink(id, Box::new(channel)));
+                    threads.order_link(thread, LinkOrder::Adopt(id, Box::new(channel)));
                     self.away.insert(id, Away::On(thread));
                 }
             }
@@ -82,7 +82,7 @@ impl Links {
         }
         match self.away.get_mut(&id) {
             None => self.here.send(id.0, &frame),
-            Some(&mut Away::On(thread)) => threads.orders(thread).list.push(Order::Send(id, Box::new(frame))),
+            Some(&mut Away::On(thread)) => threads.order_link(thread, LinkOrder::Send(id, frame)),
             Some(Away::Recalled { unsent, .. }) => unsent.push(frame),
         }
     }
@@ -102,7 +102,7 @@ impl Links {
 
     fn recall(&mut self, threads: &mut IoThreads, id: LinkId) {
         if let Some(&Away::On(thread)) = self.away.get(&id) {
-            threads.orders(thread).list.push(Order::RecallLink(id));
+            threads.order_link(thread, LinkOrder::Recall(id));
             self.away.insert(id, Away::Recalled { unsent: Vec::new(), is_closed: false });
         }
     }

@@ -5,7 +5,6 @@
 //! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides.
 
 mod bulk;
-mod client;
 mod clients;
 mod connection;
 mod disk;
@@ -185,7 +184,7 @@ impl DataLoop {
         self.clients.scheduler.expect(clients.map(|(_, id, _)| ConnectionId(id)));
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
+                Source::Client => self.clients.note(now, ConnectionId(id), |it| it.note(event.into())),
                 Source::Channel => self.links.here.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(|(listener, _)| listener.note()),
                 _ => {}
@@ -220,7 +219,7 @@ impl DataLoop {
                 self.clients.handle_reports(
                     clock::moment(),
                     registry,
-                    *reports,
+                    reports.clients,
                     &self.plane,
                     &mut self.io_threads,
                 );
@@ -337,7 +336,7 @@ impl DataLoop {
         let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
         self.links.here.flush();
-        self.clients.flush(now);
+        self.clients.flush(now, clock::moment);
     }
 
     fn wind_down(&mut self, until: Moment) {

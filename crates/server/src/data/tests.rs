@@ -105,18 +105,24 @@ impl Broker {
         for helper in &mut self.helpers {
             helper.turn(Some(now.at), &mut |reports| self.reports.push(reports));
         }
-        self.clients.flush(now.at);
+        self.clients.flush(now.at, clock::moment);
         let deadline = earliest([Some(now.at + Duration::from_millis(1)), self.clients.scheduler.deadline()]);
         self.reactor.wait(deadline, &mut Vec::new());
         self.clients.take_back(now.at);
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(now.at, ConnectionId(id), event.into()),
+                Source::Client => self.clients.note(now.at, ConnectionId(id), |it| it.note(event.into())),
                 _ => self.listener.note(),
             }
         }
         for reports in due {
-            self.clients.handle_reports(now.at, self.reactor.registry(), reports, &inputs, &mut self.threads);
+            self.clients.handle_reports(
+                now.at,
+                self.reactor.registry(),
+                reports.clients,
+                &inputs,
+                &mut self.threads,
+            );
         }
         self.clients.serve(now, &mut self.scratch, &mut inputs, &mut self.threads);
         while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
@@ -164,7 +170,7 @@ impl Broker {
         self.until(|broker| broker.seen.len() >= expected.len());
         (0..20).for_each(|_| _ = self.turn());
         assert_eq!(std::mem::take(&mut self.seen), expected);
-        self.clients.flush(clock::moment());
+        self.clients.flush(clock::moment(), clock::moment);
         assert_eq!(self.clients.scheduler.deadline(), None, "it would spin");
     }
 

@@ -11,7 +11,6 @@ mod tls;
 pub use framed::{Framed, Scratch};
 pub use hang_up::hang_up;
 pub use listener::{ACCEPTS_A_TURN, Listener, Port};
-pub use outbox::COPY_BELOW_BYTES;
 pub use stream::{Readiness, Stream};
 
 /// Kafka's four big-endian bytes, used between brokers too.

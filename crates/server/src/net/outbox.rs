@@ -11,7 +11,7 @@ use shoal_base::Frame;
 
 use super::{Stream, length_prefix};
 
-pub const COPY_BELOW_BYTES: usize = 4096;
+const COPY_BELOW_BYTES: usize = 4096;
 /// Enough for most replies, and small enough to keep from one to the next.
 const FIRST_CAPACITY: usize = 256;
 /// The kernel's limit.

@@ -62,7 +62,7 @@ pub fn check_debts(broker: BrokerId, load: &Load) {
 impl World {
     pub fn check_fairness(&self) {
         for process in self.brokers().filter_map(|broker| self.process(broker)) {
-            process.clients.scheduler.sockets().for_each(|port| process.clients.shares.check(port.wait));
+            process.clients.ports.values().for_each(|port| process.clients.shares.check(port.wait));
         }
     }
 }

@@ -141,7 +141,7 @@ impl World {
                 continue;
             };
             let oldest =
-                process.clients.scheduler.sockets().filter_map(|port| port.oldest_unanswered_write()).min();
+                process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write()).min();
             if oldest
                 .is_some_and(|since| self.now - since.max(process.data_thread.resumed_at) > ANSWER_WITHIN)
             {

@@ -5,6 +5,7 @@ mod agenda;
 mod clients;
 mod clock;
 mod drives;
+mod io_threads;
 mod late_messages;
 mod machine;
 mod network;
@@ -13,6 +14,7 @@ mod operator;
 mod ports;
 mod starvation;
 mod streams;
+mod transport;
 mod turns;
 mod uplink;
 

@@ -194,13 +194,13 @@ impl World {
         let busy_until = self.now + spent;
         let Some(process) = self.process_mut(broker) else { return };
         process.data_thread.asleep_until = busy_until;
-        process.data.set_shedding(process.clients.scheduler.is_shedding());
+        process.data.set_shedding(process.clients.all.scheduler.is_shedding());
         let pieces_loaded = marks::times_reached(LOADS_A_PIECE);
         process.data.poll(now, &mut outputs);
         let only_loaded = !had_input && marks::times_reached(LOADS_A_PIECE) > pieces_loaded;
         let had_work = process.counts_as_loading(only_loaded) || had_input;
         let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
-        process.clients.scheduler.set_pressure(process.data.pressure());
+        process.clients.all.scheduler.set_pressure(process.data.pressure());
 
         for output in outputs {
             match output {
@@ -235,7 +235,7 @@ impl World {
                         }
                         (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
-                            process.clients.scheduler.report(load)
+                            process.clients.all.scheduler.report(load)
                         }
                         _ => {}
                     }
@@ -243,9 +243,10 @@ impl World {
                 }
             }
         }
+        self.flush_clients(broker);
         let clients = self.process(broker).map(|process| &process.clients);
-        let (unserved, deadline) =
-            clients.map_or((None, None), |it| (it.scheduler.deadline(), earliest([deadline, it.deadline()])));
+        let (unserved, deadline) = clients
+            .map_or((None, None), |it| (it.all.scheduler.deadline(), earliest([deadline, it.deadline()])));
         if unserved.is_none_or(|due| due > now.at) {
             self.let_work_gather(broker, now.at, pace);
         }

@@ -8,7 +8,6 @@
 //! See journal/io-threads.md.
 
 mod demand;
-mod guest;
 mod messages;
 mod thread;
 
@@ -18,10 +17,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use shoal_base::Moment;
+use shoal_node::ConnectionId;
+use shoal_node::clients::{self, Threads};
 
 use self::demand::{Cpu, Demand};
-pub use self::messages::{Order, Orders, Reading, Reports, Status};
+pub use self::messages::{LinkOrder, Orders, Reports};
 pub use self::thread::IoThread;
+use super::connection::Connection;
 use crate::clock;
 use crate::events::Mailbox;
 
@@ -74,36 +76,43 @@ impl IoThreads {
         wanted.min(self.threads.len())
     }
 
-    /// Where the client's connection of this number belongs, unless that is the data thread.
-    pub fn place_of_client(&self, number: u64) -> Option<usize> {
-        (self.demand.threads > 0).then(|| jump_hash(number, self.demand.threads))
-    }
-
     /// With a single thread, the links are the data thread's share of the work.
     pub fn place_of_link(&self, number: u64) -> Option<usize> {
         (self.demand.threads > 1).then(|| number as usize % self.demand.threads)
     }
 
-    /// For a write behind which producers would wait, however little else there is to do.
-    pub fn place_of_long_write(&mut self) -> Option<usize> {
-        self.make(1).checked_sub(1)
-    }
-
-    pub fn orders(&mut self, thread: usize) -> &mut Orders {
-        &mut self.threads[thread].1
+    pub fn order_link(&mut self, thread: usize, order: LinkOrder) {
+        self.threads[thread].1.links.push(order);
     }
 
     /// Sends this turn's orders, and returns to how many threads. `pace` is the data thread's own.
     pub fn send(&mut self, pace: Duration) -> usize {
         let mut sent = 0;
-        for (mailbox, orders) in self.threads.iter_mut().filter(|(_, orders)| !orders.list.is_empty()) {
-            let (list, bytes) =
-                (Vec::with_capacity(orders.list.len()), Vec::with_capacity(orders.bytes.len()));
-            orders.pace = pace / PACE_SHARE;
-            mailbox.send(mem::replace(orders, Orders { list, bytes, pace }));
-            sent += 1;
+        for (mailbox, Orders { clients, links, .. }) in &mut self.threads {
+            if !clients.is_empty() || !links.is_empty() {
+                mailbox.send(Orders {
+                    clients: clients.take(),
+                    links: mem::take(links),
+                    pace: pace / PACE_SHARE,
+                });
+                sent += 1;
+            }
         }
         sent
+    }
+}
+
+impl Threads<Connection> for IoThreads {
+    fn place_of(&self, id: ConnectionId) -> Option<usize> {
+        (self.demand.threads > 0).then(|| jump_hash(id.0, self.demand.threads))
+    }
+
+    fn place_of_long_write(&mut self) -> Option<usize> {
+        self.make(1).checked_sub(1)
+    }
+
+    fn orders(&mut self, thread: usize) -> &mut clients::Orders<Connection> {
+        &mut self.threads[thread].1.clients
     }
 }
 

@@ -1,4 +1,4 @@
-//! A client's socket as the scheduler sees it, whether that is here or on an [I/O thread](super::io_threads).
+//! A client's socket as the scheduler sees it, whether that is here or on an I/O thread.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,16 +6,15 @@ use std::mem;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use mio::Registry;
-use shoal_base::{Frame, Moment};
-use shoal_node::{ConnectionId, Incoming, Request, Socket, TenantId};
+use shoal_base::{Frame, Moment, mark};
 
-use super::connection::Connection;
-use super::io_threads::{IoThreads, Order, Reading, Status};
-use crate::net::{Readiness, Scratch, Stream};
+use super::messages::{Order, Reading, Status};
+use super::{ALLOWANCE, SHORT_ALLOWANCE, Threads, Transport};
+use crate::{ConnectionId, Incoming, Request, Socket, TenantId};
 
-pub struct Client {
-    place: Place,
+pub struct Client<T> {
+    pub id: ConnectionId,
+    place: Place<T>,
     /// What an I/O thread has parsed, oldest first. It comes before all that is still in the connection.
     ahead: VecDeque<Request>,
     ahead_bytes: usize,
@@ -31,8 +30,8 @@ pub struct Client {
     is_listed: bool,
 }
 
-enum Place {
-    Here(Connection),
+enum Place<T> {
+    Here(T),
     Away(Away),
 }
 
@@ -51,10 +50,11 @@ impl Away {
     }
 }
 
-impl Client {
-    pub fn new(now: Moment, stream: Stream, address: SocketAddr) -> Self {
+impl<T: Transport> Client<T> {
+    pub fn new(now: Moment, id: ConnectionId, connection: T, address: SocketAddr) -> Self {
         Self {
-            place: Place::Here(Connection::new(stream)),
+            id,
+            place: Place::Here(connection),
             ahead: VecDeque::new(),
             ahead_bytes: 0,
             time_ahead: Duration::ZERO,
@@ -66,29 +66,28 @@ impl Client {
         }
     }
 
-    fn here(&self) -> Option<&Connection> {
+    fn here(&self) -> Option<&T> {
         if let Place::Here(connection) = &self.place { Some(connection) } else { None }
     }
 
-    pub fn note(&mut self, readiness: Readiness) {
+    pub(super) fn note(&mut self, change: impl FnOnce(&mut T)) {
         if let Place::Here(connection) = &mut self.place {
-            connection.note(readiness);
+            change(connection);
         }
     }
 
-    pub fn read(
+    pub(super) fn read(
         &mut self,
         now: Moment,
-        id: ConnectionId,
-        scratch: &mut Scratch,
-        threads: &mut IoThreads,
+        scratch: &mut T::Scratch,
+        threads: &mut impl Threads<T>,
     ) -> io::Result<()> {
         self.moved_at = now;
         match &mut self.place {
             Place::Here(connection) => connection.read(scratch),
             Place::Away(Away { thread, status, .. }) => {
                 status.reading = Reading::On;
-                threads.orders(*thread).list.push(Order::Resume(id));
+                threads.orders(*thread).list.push(Order::Resume(self.id));
                 Ok(())
             }
         }
@@ -100,8 +99,8 @@ impl Client {
             return Ok(Some(Incoming::Request(request)));
         }
         let Place::Here(connection) = &mut self.place else { return Ok(None) };
-        let was_costly = connection.framed.has_frame() && mem::take(&mut self.was_costly);
-        let incoming = connection.take(is_stranger, was_costly)?;
+        let was_costly = connection.has_frame() && mem::take(&mut self.was_costly);
+        let incoming = connection.take(is_stranger, if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })?;
         if let Some(incoming) = &incoming {
             self.is_streaming =
                 matches!(incoming, Incoming::Request(it) if it.is_about_records() && !was_costly);
@@ -110,31 +109,31 @@ impl Client {
     }
 
     /// Only queues the frame.
-    pub fn send(&mut self, id: ConnectionId, frame: Frame, threads: &mut IoThreads) {
+    pub(super) fn send(&mut self, frame: Frame, threads: &mut impl Threads<T>) {
         match &mut self.place {
-            Place::Here(connection) => connection.framed.send(frame),
+            Place::Here(connection) => connection.send(frame),
             Place::Away(Away { thread, sent, unsent: None, .. }) => {
-                *sent += threads.orders(*thread).reply(id, frame) as u64
+                *sent += threads.orders(*thread).reply(self.id, frame) as u64
             }
             Place::Away(Away { sent, unsent: Some(unsent), .. }) => {
                 *sent += frame.len() as u64;
+                mark!("node: a reply waits for its connection to come back from an I/O thread");
                 unsent.push(frame);
             }
         }
     }
 
     /// Whether it is here, and an I/O thread would probably keep it.
-    pub fn may_leave(&self) -> bool {
-        self.is_streaming && !self.was_costly && self.here().is_some_and(Connection::is_sound)
+    pub(super) fn may_leave(&self) -> bool {
+        self.is_streaming && !self.was_costly && self.here().is_some_and(T::is_sound)
     }
 
-    pub fn leave(
+    pub(super) fn leave(
         &mut self,
-        id: ConnectionId,
         tenant: TenantId,
         thread: usize,
-        registry: &Registry,
-        threads: &mut IoThreads,
+        registry: &T::Registry,
+        threads: &mut impl Threads<T>,
     ) {
         let status = Status::of(self.here().expect("it may leave"));
         let away = Place::Away(Away { thread, status, sent: 0, unsent: None });
@@ -142,17 +141,16 @@ impl Client {
             unreachable!("it was here")
         };
         connection.deregister(registry);
-        threads.orders(thread).list.push(Order::AdoptClient(id, tenant, Box::new(connection)));
+        threads.orders(thread).list.push(Order::Adopt(self.id, tenant, Box::new(connection)));
     }
 
     /// Recalls it if its thread has stopped, or is the wrong one for the present load.
-    pub fn handle_status(
+    pub(super) fn handle_status(
         &mut self,
         now: Moment,
-        id: ConnectionId,
         status: Status,
         requests: impl Iterator<Item = Request>,
-        threads: &mut IoThreads,
+        threads: &mut impl Threads<T>,
     ) {
         let Place::Away(away) = &mut self.place else {
             unreachable!("its return is the last that is said of it")
@@ -163,47 +161,47 @@ impl Client {
         self.was_costly |= status.reading == Reading::TooCostly;
         let has_stopped = matches!(status.reading, Reading::Stopped | Reading::TooCostly);
         self.is_streaming &= !has_stopped;
-        if has_stopped || status.unwritten_bytes == 0 && threads.place_of_client(id.0) != Some(away.thread) {
-            self.recall(id, threads);
+        if has_stopped || status.unwritten_bytes == 0 && threads.place_of(self.id) != Some(away.thread) {
+            self.recall(threads);
         }
     }
 
-    pub fn recall(&mut self, id: ConnectionId, threads: &mut IoThreads) {
+    pub(super) fn recall(&mut self, threads: &mut impl Threads<T>) {
         if let Place::Away(Away { thread, unsent: unsent @ None, .. }) = &mut self.place {
             *unsent = Some(Vec::new());
-            threads.orders(*thread).list.push(Order::RecallClient(id));
+            threads.orders(*thread).list.push(Order::Recall(self.id));
         }
     }
 
-    pub fn take_back(&mut self, mut connection: Connection) {
+    pub(super) fn take_back(&mut self, mut connection: T) {
         let Place::Away(Away { unsent: Some(unsent), .. }) = &mut self.place else {
             unreachable!("a connection comes back only when it is recalled")
         };
-        unsent.drain(..).for_each(|frame| connection.framed.send(frame));
+        unsent.drain(..).for_each(|frame| connection.send(frame));
         self.place = Place::Here(connection);
     }
 
-    pub fn bytes_to_write(&self) -> Option<usize> {
-        self.here()?.framed.bytes_to_write()
+    pub(super) fn bytes_to_write(&self) -> Option<usize> {
+        self.here()?.bytes_to_write()
     }
 
     /// Whether it must now be put on the list of those to be flushed. It says so once for each flush.
-    pub fn must_be_listed(&mut self) -> bool {
+    pub(super) fn must_be_listed(&mut self) -> bool {
         self.bytes_to_write().is_some() && !mem::replace(&mut self.is_listed, true)
     }
 
-    pub fn flush(&mut self, now: Moment) {
+    pub(super) fn flush(&mut self, now: Moment) {
         self.is_listed = false;
-        let Place::Here(Connection { framed, .. }) = &mut self.place else { return };
-        let unwritten = framed.unwritten_bytes();
-        framed.flush();
-        if framed.unwritten_bytes() < unwritten {
+        let Place::Here(connection) = &mut self.place else { return };
+        let unwritten = connection.unwritten_bytes();
+        connection.flush();
+        if connection.unwritten_bytes() < unwritten {
             self.moved_at = now;
         }
     }
 }
 
-impl Socket for Client {
+impl<T: Transport> Socket for Client<T> {
     fn address(&self) -> IpAddr {
         self.address.ip()
     }
@@ -225,20 +223,20 @@ impl Socket for Client {
     }
 
     fn has_hung_up(&self) -> bool {
-        self.here().is_some_and(|here| here.framed.stream.has_hung_up())
+        self.here().is_some_and(|here| here.has_hung_up())
     }
 
     fn is_broken(&self) -> bool {
-        self.here().is_some_and(|here| here.framed.stream.is_broken())
+        self.here().is_some_and(|here| here.is_broken())
     }
 
     fn is_acknowledged(&self) -> bool {
-        self.unwritten_bytes() == 0 && self.here().is_some_and(|here| here.framed.stream.is_acknowledged())
+        self.unwritten_bytes() == 0 && self.here().is_some_and(|here| here.is_acknowledged())
     }
 
     fn unwritten_bytes(&self) -> usize {
         match &self.place {
-            Place::Here(connection) => connection.framed.unwritten_bytes(),
+            Place::Here(connection) => connection.unwritten_bytes(),
             Place::Away(away) => away.status.unwritten_bytes + away.unreported_bytes(),
         }
     }
@@ -246,7 +244,7 @@ impl Socket for Client {
     fn held_bytes(&self) -> usize {
         self.ahead_bytes
             + match &self.place {
-                Place::Here(connection) => connection.framed.held_bytes(),
+                Place::Here(connection) => connection.held_bytes(),
                 Place::Away(away) => away.status.held_bytes + away.unreported_bytes(),
             }
     }

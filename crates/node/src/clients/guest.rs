@@ -3,25 +3,24 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::Moment;
-use shoal_node::{ConnectionId, Request, TenantId};
+use shoal_base::{Moment, Threshold, mark, threshold};
 
 use super::messages::{Reading, Reports, Status};
-use crate::clock;
-use crate::data::connection::{Ahead, Connection};
-use crate::net::Scratch;
+use super::{Ahead, Transport};
+use crate::{ConnectionId, Request, TenantId};
 
 /// After so much [`Request::memory`], nothing more is read until the scheduler has let all of it in.
-const AHEAD_BYTES: usize = 64 << 10;
+const AHEAD_BYTES: Threshold<usize> =
+    threshold!("node: bytes that an I/O thread reads ahead", 64 << 10, 1024);
 /// The same for the time that parsing takes, for which the scheduler then charges.
 const AHEAD_TIME: Duration = Duration::from_millis(2);
 /// The data thread may take a connection to have up to this much unwritten when it has not. That is far below its limits.
 const UNREPORTED_BYTES: usize = 16 << 10;
 
-pub struct Guest {
+pub struct Guest<T> {
     pub id: ConnectionId,
     pub tenant: TenantId,
-    pub connection: Connection,
+    pub connection: T,
     reading: Reading,
     ahead_bytes: usize,
     ahead_time: Duration,
@@ -35,8 +34,8 @@ pub struct Guest {
     pub is_listed: bool,
 }
 
-impl Guest {
-    pub fn new(now: Moment, id: ConnectionId, tenant: TenantId, connection: Connection) -> Self {
+impl<T: Transport> Guest<T> {
+    pub fn new(now: Moment, id: ConnectionId, tenant: TenantId, connection: T) -> Self {
         Self {
             id,
             tenant,
@@ -64,7 +63,7 @@ impl Guest {
     }
 
     /// What a hang-up or an error means is for the scheduler to say, however much is still unread.
-    pub fn stop_unless_sound(&mut self, reports: &mut Reports) {
+    pub fn stop_unless_sound(&mut self, reports: &mut Reports<T>) {
         if !self.connection.is_sound() && matches!(self.reading, Reading::On | Reading::Paused) {
             self.reading = Reading::Stopped;
             self.report(Duration::ZERO, 0, reports);
@@ -72,14 +71,20 @@ impl Guest {
     }
 
     /// Reads at most once. Each request's batches are tried for `allowance`.
-    pub fn read(&mut self, allowance: Duration, scratch: &mut Scratch, reports: &mut Reports) {
-        if !self.connection.framed.has_frame()
+    pub fn read(
+        &mut self,
+        clock: &impl Fn() -> Moment,
+        allowance: Duration,
+        scratch: &mut T::Scratch,
+        reports: &mut Reports<T>,
+    ) {
+        if !self.connection.has_frame()
             && let Err(error) = self.connection.read(scratch)
         {
             self.connection.fail(error);
             self.reading = Reading::Stopped;
         }
-        let (began, before) = (clock::moment(), reports.requests.len());
+        let (began, before) = (clock(), reports.requests.len());
         let mut now = began;
         while self.reading == Reading::On {
             match self.connection.parse_ahead(allowance) {
@@ -88,36 +93,38 @@ impl Guest {
                 Ahead::NotOurs => self.reading = Reading::Stopped,
                 Ahead::TooCostly => self.reading = Reading::TooCostly,
             }
-            now = clock::moment();
+            now = clock();
             // A read can bring ten thousand requests, which take far more memory once they are parsed.
-            if self.ahead_time + (now - began) >= AHEAD_TIME || self.ahead_bytes >= 6 * AHEAD_BYTES {
+            if self.ahead_time + (now - began) >= AHEAD_TIME || self.ahead_bytes >= 6 * AHEAD_BYTES.get() {
                 break;
             }
         }
         (self.read_at, self.ahead_time) = (now, self.ahead_time + (now - began));
-        if self.reading == Reading::On && (self.ahead_bytes >= AHEAD_BYTES || self.ahead_time >= AHEAD_TIME) {
+        if self.reading == Reading::On
+            && (self.ahead_bytes >= AHEAD_BYTES.get() || self.ahead_time >= AHEAD_TIME)
+        {
+            mark!("node: an I/O thread has read far enough ahead");
             self.reading = Reading::Paused;
         }
         self.report(now - began, reports.requests.len() - before, reports);
     }
 
-    fn take(&mut self, request: Request, reports: &mut Reports) {
+    fn take(&mut self, request: Request, reports: &mut Reports<T>) {
         self.ahead_bytes += request.memory();
         reports.requests.push(request);
     }
 
-    pub fn write(&mut self, reports: &mut Reports) {
-        self.connection.framed.flush();
+    pub fn write(&mut self, reports: &mut Reports<T>) {
+        self.connection.flush();
         let unreported = (self.received - self.reported.received) as usize;
-        let is_news =
-            unreported > 0 || self.connection.framed.unwritten_bytes() != self.reported.unwritten_bytes;
+        let is_news = unreported > 0 || self.connection.unwritten_bytes() != self.reported.unwritten_bytes;
         if is_news && self.reported.held_bytes + unreported >= UNREPORTED_BYTES {
             self.report(Duration::ZERO, 0, reports);
         }
         self.stop_unless_sound(reports);
     }
 
-    fn report(&mut self, parse_time: Duration, requests: usize, reports: &mut Reports) {
+    fn report(&mut self, parse_time: Duration, requests: usize, reports: &mut Reports<T>) {
         let (reading, received) = (self.reading, self.received);
         self.reported = Status { reading, received, parse_time, ..Status::of(&self.connection) };
         reports.clients.push((self.id, self.reported, requests));
@@ -125,6 +132,6 @@ impl Guest {
 
     /// Whether it must now be put on the list of those to be written. It says so once for each write.
     pub fn must_be_listed(&mut self) -> bool {
-        self.connection.framed.bytes_to_write().is_some() && !mem::replace(&mut self.is_listed, true)
+        self.connection.bytes_to_write().is_some() && !mem::replace(&mut self.is_listed, true)
     }
 }

@@ -1,0 +1,152 @@
+//! A broker's end of a client's connection, which is a few queues.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::Frame;
+use shoal_node::clients::{Ahead, Transport};
+use shoal_node::{ConnectionId, Incoming, Request};
+
+use crate::promise::broken;
+
+pub struct Asked {
+    pub frame: Bytes,
+    /// It stands for a request that takes long to parse.
+    pub is_costly: bool,
+}
+
+/// What the kernel has of a connection, whichever thread reads it.
+#[derive(Default)]
+pub struct Kernel {
+    pub unread: VecDeque<Asked>,
+    pub has_hung_up: bool,
+    /// The probes that the client has yet to acknowledge.
+    pub probes: usize,
+    /// The correlation id of each answer that is still on its way here, oldest first.
+    pub unsent: VecDeque<Bytes>,
+}
+
+/// What all of a broker's threads have written, and the network has yet to take. `None` closes the connection.
+pub type Written = Rc<RefCell<Vec<(ConnectionId, Option<Bytes>)>>>;
+
+pub struct Queues {
+    id: ConnectionId,
+    kernel: Rc<RefCell<Kernel>>,
+    written: Written,
+    read: VecDeque<Asked>,
+    unwritten: Vec<Bytes>,
+}
+
+impl Queues {
+    pub fn new(id: ConnectionId, kernel: Rc<RefCell<Kernel>>, written: Written) -> Self {
+        Self { id, kernel, written, read: VecDeque::new(), unwritten: Vec::new() }
+    }
+}
+
+impl Drop for Queues {
+    fn drop(&mut self) {
+        self.written.borrow_mut().push((self.id, None));
+    }
+}
+
+impl Transport for Queues {
+    type Registry = ();
+    type Scratch = ();
+
+    fn register(&mut self, (): &(), _: ConnectionId) {}
+
+    fn deregister(&mut self, (): &()) {}
+
+    fn read(&mut self, (): &mut ()) -> io::Result<()> {
+        let mut kernel = self.kernel.borrow_mut();
+        if kernel.unread.is_empty() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        self.read.append(&mut kernel.unread);
+        Ok(())
+    }
+
+    /// The only error is the end of the stream, which every later read finds again.
+    fn fail(&mut self, why: io::Error) {
+        assert!(self.has_hung_up(), "a socket was read in vain: {why}");
+    }
+
+    fn take(&mut self, is_stranger: bool, _: Duration) -> io::Result<Option<Incoming>> {
+        let Some(Asked { frame, is_costly }) = self.read.pop_front() else { return Ok(None) };
+        if is_costly && !is_stranger {
+            return Ok(Some(Incoming::Costly(frame)));
+        }
+        let request = if is_stranger { Request::parse_login(frame) } else { Request::parse(frame) };
+        Ok(Some(Incoming::Request(request.map_err(io::Error::other)?)))
+    }
+
+    fn parse_ahead(&mut self, _: Duration) -> Ahead {
+        match self.read.front() {
+            None => Ahead::Incomplete,
+            Some(Asked { frame, .. }) if !Request::is_frame_about_records(frame) => Ahead::NotOurs,
+            Some(Asked { is_costly: true, .. }) => Ahead::TooCostly,
+            Some(Asked { frame, .. }) => Request::parse(frame.clone())
+                .inspect(|_| _ = self.read.pop_front())
+                .map_or(Ahead::NotOurs, Ahead::Request),
+        }
+    }
+
+    fn send(&mut self, frame: Frame) {
+        self.unwritten.push(frame.to_bytes());
+    }
+
+    fn send_bytes(&mut self, bytes: &[u8]) {
+        let (length, reply) = bytes.split_first_chunk().expect("a reply follows its length");
+        assert_eq!(u32::from_be_bytes(*length) as usize, reply.len());
+        self.unwritten.push(Bytes::copy_from_slice(reply));
+    }
+
+    fn flush(&mut self) {
+        for reply in self.unwritten.drain(..) {
+            if self.kernel.borrow_mut().unsent.pop_front().is_none_or(|next| !reply.starts_with(&next)) {
+                broken!(AnswerOrder, "an answer was lost, repeated or overtaken between a broker's threads");
+            }
+            self.written.borrow_mut().push((self.id, Some(reply)));
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        !self.has_hung_up()
+    }
+
+    fn has_frame(&self) -> bool {
+        !self.read.is_empty()
+    }
+
+    fn bytes_to_write(&self) -> Option<usize> {
+        Some(self.unwritten_bytes()).filter(|&bytes| bytes > 0)
+    }
+
+    fn has_input(&self) -> bool {
+        self.has_hung_up() || self.has_frame() || !self.kernel.borrow().unread.is_empty()
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.kernel.borrow().has_hung_up
+    }
+
+    fn is_broken(&self) -> bool {
+        false
+    }
+
+    fn is_acknowledged(&self) -> bool {
+        self.kernel.borrow().probes == 0
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.unwritten.iter().map(Bytes::len).sum()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.unwritten_bytes() + self.read.iter().map(|asked| asked.frame.len()).sum::<usize>()
+    }
+}
