@@ -254,6 +254,21 @@ impl DataPlane {
         }));
     }
 
+    /// From now on no poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes one when the plane
+    /// [wants](Self::wants_sync) it.
+    pub fn sync_on_demand(&mut self) {
+        self.replicas.sync_on_demand();
+    }
+
+    pub fn wants_sync(&self) -> bool {
+        self.replicas.store().wants_sync()
+    }
+
+    /// Best called between a turn's links and its clients. The same turn can then confirm what the links have brought.
+    pub fn next_sync(&mut self, now: Now) -> Option<Job> {
+        self.replicas.next_sync(now)
+    }
+
     /// See [`Api::expect`].
     pub fn expect(&self, connection: ConnectionId) {
         self.api.expect(connection);

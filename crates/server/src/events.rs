@@ -94,6 +94,11 @@ impl<M> Reactor<M> {
         mail.append(&mut slot.mail);
     }
 
+    /// Appends the mail that has come since, of one kind.
+    pub fn take_mail(&self, is_wanted: impl Fn(&M) -> bool, mail: &mut Vec<M>) {
+        mail.extend(self.mailbox.slot().mail.extract_if(.., |it| is_wanted(it)));
+    }
+
     /// What the last wait found. Events are edge-triggered: each is reported once.
     pub fn events(&self) -> impl Iterator<Item = (Source, u64, &Event)> {
         self.events.iter().map(|event| {

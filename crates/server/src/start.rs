@@ -171,7 +171,9 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
                 .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                 .run()
         });
-        control.send(ControlMail::DataEnded(result));
+        if result.is_err() {
+            control.send(ControlMail::DataEnded(result));
+        }
     };
     thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;
 

@@ -55,6 +55,11 @@ impl Job {
         }
     }
 
+    /// How much it adds to the WAL.
+    pub fn wal_bytes(&self) -> u64 {
+        if let Work::Wal(write) = &self.work { write.bytes() } else { 0 }
+    }
+
     /// Blocks.
     pub fn run(mut self, disk: &dyn Disk) -> Done {
         match &mut self.work {

@@ -130,6 +130,15 @@ impl Replicas {
         self.cx.store.handle_done(now, done);
     }
 
+    /// See [`Store::sync_on_demand`].
+    pub fn sync_on_demand(&mut self) {
+        self.cx.store.sync_on_demand();
+    }
+
+    pub fn next_sync(&mut self, now: Now) -> Option<Job> {
+        self.cx.store.next_sync(now)
+    }
+
     pub fn disk_health(&self, now: Now) -> Health {
         self.cx.store.health(now)
     }

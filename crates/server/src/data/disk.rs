@@ -2,11 +2,14 @@
 //! housekeeping nor a reader of old data.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use shoal_disk::Disk;
 use shoal_node::DataInput;
-use shoal_node::storage::{Job, Lane};
+use shoal_node::storage::{Done, Job, Lane};
 
+use crate::clock;
 use crate::events::Mailbox;
 use crate::mail::DataMail;
 use crate::workers::Workers;
@@ -14,11 +17,17 @@ use crate::workers::Workers;
 /// Half of them may be reading for followers.
 const READERS: usize = 8;
 const TRANSFER_THREADS: usize = 6;
+/// A sync is quick if it is this small, and the recent ones have taken no longer than this on average.
+const QUICK_SYNC_BYTES: u64 = 512 << 10;
+const QUICK_SYNC: Duration = Duration::from_micros(1500);
+/// About so many syncs make that average.
+const RECENT_SYNCS: u64 = 16;
 
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
     done: Mailbox<DataMail>,
     wal: Workers,
+    mean_sync_micros: Arc<AtomicU64>,
     background: Workers,
     read: Workers,
     transfer: Workers,
@@ -31,6 +40,7 @@ impl DiskLanes {
             disk,
             done,
             wal,
+            mean_sync_micros: Arc::default(),
             background,
             read: Workers::new("read", READERS),
             transfer: Workers::new("transfer", TRANSFER_THREADS),
@@ -49,7 +59,28 @@ impl DiskLanes {
             Lane::Read => &self.read,
             Lane::Transfer => &self.transfer,
         };
-        let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
-        workers.run(move || done.send(DataMail::Input(DataInput::Disk(job.run(&*disk)))));
+        let (work, done) = (self.prepare(job), self.done.clone());
+        workers.run(move || done.send(DataMail::Input(DataInput::Disk(work()))));
+    }
+
+    pub fn is_quick(&self, sync: &Job) -> bool {
+        let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
+        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC
+    }
+
+    /// For any thread to run.
+    pub fn prepare(&self, job: Job) -> impl FnOnce() -> Done + use<> {
+        let disk = Arc::clone(&self.disk);
+        let mean = (job.lane() == Lane::Wal).then(|| Arc::clone(&self.mean_sync_micros));
+        move || {
+            let began = clock::moment();
+            let done = job.run(&*disk);
+            if let Some(mean) = mean {
+                let (took, before) =
+                    ((clock::moment() - began).as_micros() as u64, mean.load(Ordering::Relaxed));
+                mean.store((before * (RECENT_SYNCS - 1) + took) / RECENT_SYNCS, Ordering::Relaxed);
+            }
+            done
+        }
     }
 }

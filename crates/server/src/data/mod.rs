@@ -1,8 +1,9 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads the links, serves the clients that the scheduler picks, polls the data plane once, and
+//! A turn reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
-//! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides.
+//! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides. One with time to spare waits for a quick
+//! sync itself, while a [`Standby`] covers for it.
 
 mod bulk;
 mod clients;
@@ -12,14 +13,17 @@ mod io_threads;
 mod links;
 mod object_store;
 mod parse_pool;
+mod standby;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
+use std::{mem, thread};
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
+use shoal_node::storage::Job;
 use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load};
 
 use self::bulk::BulkConnections;
@@ -31,6 +35,7 @@ pub use self::io_threads::Reports;
 use self::links::Links;
 use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
+use self::standby::Standby;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::listeners::Terms;
@@ -40,6 +45,15 @@ use crate::net::{Listener, Port, Scratch};
 use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, clock};
+
+/// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those.
+const SHORT_TURN: Duration = Duration::from_micros(600);
+/// About so many turns make that average.
+const RECENT_TURNS: u32 = 8;
+/// The longest that a disk can hold up clients and links.
+const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
+static X: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("X").map_or(2, |it| it.parse().unwrap()));
 
 pub struct DataLoop {
     plane: DataPlane,
@@ -66,6 +80,14 @@ pub struct DataLoop {
     scratch: Scratch,
     io_threads: IoThreads,
     stop_by: Option<Moment>,
+    /// Of the next turn.
+    deadline: Option<Moment>,
+    turn_began: Moment,
+    mean_turn: Duration,
+    /// These are empty between turns.
+    mail: Vec<DataMail>,
+    inputs: Vec<DataInput>,
+    outputs: Vec<DataOutput>,
 }
 
 impl DataLoop {
@@ -99,6 +121,12 @@ impl DataLoop {
             links: Links::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
+            deadline: Some(Moment::START),
+            turn_began: Moment::START,
+            mean_turn: Duration::ZERO,
+            mail: Vec::new(),
+            inputs: Vec::new(),
+            outputs: Vec::new(),
         }
     }
 
@@ -118,42 +146,112 @@ impl DataLoop {
         Self { needs_open_cluster, ..self }
     }
 
-    pub fn run(mut self) -> Result<(), Error> {
+    /// Unless it fails to begin, the control thread is told of its end, perhaps by another thread.
+    pub fn run(self) -> Result<(), Error> {
+        let standby = Arc::new(Standby::new().map_err(Error::System)?);
+        let (other, theirs) = (thread::Builder::new().name("standby".into()), Arc::clone(&standby));
+        other.spawn(move || Self::work(theirs.wait(), &theirs)).map_err(Error::System)?;
+        Box::new(self).work(&standby);
+        Ok(())
+    }
+
+    fn work(mut self: Box<Self>, standby: &Standby<Box<Self>>) {
         crate::recycling::begin_on_this_thread();
-        let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        let mut deadline = Some(Moment::START);
-        loop {
-            self.reactor.wait(deadline, &mut mail);
-            self.note_events();
-            mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
-            let began = clock::moment();
-            self.io_threads.review(began, self.clients.scheduler.backlog());
-            self.links.read(&mut self.scratch, &mut inputs);
-
-            let now = clock::now();
-            inputs.drain(..).for_each(|input| self.plane.handle(now, input));
-            self.serve_clients(now);
-            self.plane.set_shedding(self.clients.scheduler.is_shedding());
-            self.poll(now, &mut outputs);
-            self.clients.scheduler.set_pressure(self.plane.pressure());
-
-            outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
-            self.flush(now.at);
-            if let Some(until) = self.stop_by {
-                self.wind_down(until);
-                return Ok(());
+        self.io_threads.take_over();
+        let outcome = loop {
+            if let Some(sync) = self.begin_turn() {
+                self = self.wait_for(sync, standby);
             }
-            let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let undone = earliest([
-                self.links.here.deadline(),
-                self.clients.flush_deadline(),
-                self.clients.scheduler.deadline(),
-            ]);
-            deadline = earliest([self.plane.deadline(), undone, accepting]);
-            if undone.is_none_or(|due| due > now.at) {
-                self.rest_until(began + self.plane.pace(now.at));
+            match self.end_turn().map(|()| self.stop_by) {
+                Ok(None) => {}
+                ended => break ended.map(|until| until.into_iter().for_each(|until| self.wind_down(until))),
             }
+        };
+        self.control.send(ControlMail::DataEnded(outcome));
+    }
+
+    /// Returns the sync that this thread should make itself, if any.
+    fn begin_turn(&mut self) -> Option<Job> {
+        self.reactor.wait(self.deadline, &mut self.mail);
+        // The other thread, when it first takes over, begins a turn at once.
+        (self.turn_began, self.deadline) = (clock::moment(), Some(Moment::START));
+        self.take_in();
+        self.io_threads.review(self.turn_began, self.clients.scheduler.backlog());
+        if *X == 0 {
+            return None;
         }
+        self.plane.sync_on_demand();
+        let sync = self.plane.next_sync(clock::now())?;
+        if *X >= 2 && self.mean_turn < SHORT_TURN * (*X - 1) && self.disk.is_quick(&sync) {
+            return Some(sync);
+        }
+        self.disk.run(sync);
+        None
+    }
+
+    /// If the other thread has taken over meanwhile, this returns only once that is held up in turn.
+    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+        let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
+        let (kept, done) = standby.cover(self, PATIENCE_WITH_A_SYNC, sync);
+        mailbox.send(DataMail::Input(DataInput::Disk(done)));
+        let mut this = kept.unwrap_or_else(|| {
+            let mut this = standby.wait();
+            this.io_threads.take_over();
+            this
+        });
+        this.reactor.wait(Some(Moment::START), &mut this.mail);
+        this.take_in();
+        this
+    }
+
+    /// All that the last wait found, but for the clients' requests.
+    fn take_in(&mut self) {
+        self.note_events();
+        self.open_mail();
+        self.links.read(&mut self.scratch, &mut self.inputs);
+        self.handle_inputs(clock::now());
+    }
+
+    fn open_mail(&mut self) {
+        let (mut mail, mut inputs) = (mem::take(&mut self.mail), mem::take(&mut self.inputs));
+        mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
+        (self.mail, self.inputs) = (mail, inputs);
+    }
+
+    fn handle_inputs(&mut self, now: Now) {
+        self.inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+    }
+
+    fn end_turn(&mut self) -> Result<(), Error> {
+        let now = clock::now();
+        self.serve_clients(now);
+        if *X > 0 {
+            self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
+        }
+        self.open_mail();
+        self.handle_inputs(now);
+
+        let mut outputs = mem::take(&mut self.outputs);
+        self.plane.set_shedding(self.clients.scheduler.is_shedding());
+        self.poll(now, &mut outputs);
+        self.clients.scheduler.set_pressure(self.plane.pressure());
+        outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
+        self.outputs = outputs;
+        self.flush(now.at);
+        self.mean_turn = (self.mean_turn * (RECENT_TURNS - 1) + (clock::moment() - now.at)) / RECENT_TURNS;
+
+        let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
+        let undone = earliest([
+            self.links.here.deadline(),
+            self.clients.flush_deadline(),
+            self.clients.scheduler.deadline(),
+        ]);
+        let syncing = self.plane.wants_sync().then_some(Moment::START);
+        self.deadline = earliest([self.plane.deadline(), undone, accepting, syncing]);
+        if self.stop_by.is_none() && undone.is_none_or(|due| due > now.at) {
+            self.rest_until(self.turn_began + self.plane.pace(now.at));
+        }
+        Ok(())
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
@@ -288,7 +386,7 @@ impl DataLoop {
         if let Some((port, terms)) = self.floating_port.take_if(|(port, _)| port.is_open()) {
             self.listen_on(port, terms, "--floating-ip")?;
         }
-        std::mem::take(&mut self.ports)
+        mem::take(&mut self.ports)
             .into_iter()
             .try_for_each(|(port, terms)| self.listen_on(port, terms, terms.flag()))
     }

@@ -101,6 +101,7 @@ pub struct Store {
     /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
     logs: FxHashMap<PartitionId, Box<Log>>,
     wal: Wal,
+    is_synced_on_demand: bool,
     memo: Memo,
     background: Background,
     reads: Reads,
@@ -346,8 +347,8 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if let Some(write) = self.wal.poll(now.at, &self.room.reserve, &self.memo) {
-            jobs.push(self.begin(now, Work::Wal(write)));
+        if !self.is_synced_on_demand {
+            jobs.extend(self.next_sync(now));
         }
         while let Some(step) = self.receiving.steps.pop_front_if(|_| self.wal.has_begun()) {
             jobs.push(self.begin(now, Work::Receive(Box::new(step))));
@@ -360,6 +361,24 @@ impl Store {
         jobs.extend(self.next_step_to_replace(now).map(|step| self.begin(now, Work::Replace(step))));
         jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
+    }
+
+    /// From now on only [`Self::next_sync`] hands out the writes of the WAL, so that the caller can choose their moment.
+    pub fn sync_on_demand(&mut self) {
+        self.is_synced_on_demand = true;
+    }
+
+    /// Whether [`Self::next_sync`] should be called. A write that is to be retried has a [deadline](Self::deadline) instead.
+    pub fn wants_sync(&self) -> bool {
+        self.failed.is_none() && self.wal.has_frame_to_write()
+    }
+
+    pub fn next_sync(&mut self, now: Now) -> Option<Job> {
+        if self.failed.is_some() {
+            return None;
+        }
+        let write = self.wal.poll(now.at, &self.room.reserve, &self.memo)?;
+        Some(self.begin(now, Work::Wal(write)))
     }
 
     fn begin(&mut self, now: Now, work: Work) -> Job {

@@ -124,6 +124,7 @@ impl Store {
             set_aside: SetAside::among(&disk.list()?),
             timers: Timers::default(),
             notices: VecDeque::new(),
+            is_synced_on_demand: false,
             failed: None,
             timekeeper: Timekeeper::default(),
         };

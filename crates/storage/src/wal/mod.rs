@@ -296,6 +296,11 @@ impl Wal {
         self.unstored = Some((self.synced, first_offsets));
     }
 
+    pub fn has_frame_to_write(&self) -> bool {
+        let is_empty = self.waiting.is_empty() && self.gathering.is_empty();
+        !(is_empty || self.in_flight || self.is_stuck())
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         self.retry_at.filter(|_| !self.in_flight)
     }

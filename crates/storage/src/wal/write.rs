@@ -36,6 +36,10 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    pub fn bytes(&self) -> u64 {
+        self.frame.size
+    }
+
     pub fn run(&mut self, disk: &dyn Disk) {
         if self.marked < self.version {
             if let Err(error) = shoal_disk::raise_format(disk, self.version) {

@@ -25,8 +25,8 @@ use super::transport::{Asked, Kernel, Queues, Written};
 use super::{Plane, Socket, World};
 use crate::check::{Shares, Wait};
 use crate::dice::micros;
-use crate::promise::broken;
 use crate::ms;
+use crate::promise::broken;
 
 /// What a processor of the usual speed takes for one read or one request, beside their bytes.
 const CALL: Duration = micros(3);

@@ -36,6 +36,11 @@ impl Demand {
         Self { most, ..Self::default() }
     }
 
+    /// Another thread, which has used so much CPU time, is the data thread from now on.
+    pub fn change_data_thread(&mut self, cpu: Duration) {
+        self.reading.data_thread = cpu;
+    }
+
     pub fn review(&mut self, now: Moment, waiting_clients: usize, cpu: impl FnOnce() -> Cpu) {
         if self.most == 0 {
             return;

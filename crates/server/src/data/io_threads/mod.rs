@@ -60,6 +60,11 @@ impl IoThreads {
         self.demand.threads = self.make(self.demand.threads);
     }
 
+    /// To be called by a thread that becomes the data thread.
+    pub fn take_over(&mut self) {
+        self.demand.change_data_thread(clock::thread_cpu());
+    }
+
     #[cfg(test)]
     pub fn employ(&mut self, threads: usize) {
         self.demand.threads = self.make(threads);
