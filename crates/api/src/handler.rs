@@ -23,7 +23,7 @@ pub(crate) trait Handler: Guarded + Send {
     }
 
     /// A hint that it will soon be handled, so that it can bring into the cache what that takes.
-    fn expect<'a>(&self, _: &'a Replicas, _producers: &mut Vec<(&'a Log, i64)>) {}
+    fn expect<'a>(&'a self, _: &'a Replicas, _appends: &mut Vec<(&'a Log, shoal_base::BatchHeader<'a>)>) {}
 
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {

@@ -108,12 +108,16 @@ impl Request {
         })
     }
 
-    /// A hint that these, which another core has parsed, will soon be handled. In one pass their cache misses overlap.
-    pub fn expect(requests: &[Self], replicas: &Replicas) {
-        requests.iter().for_each(|request| prefetch_value(&*request.handler));
-        let mut producers = Vec::with_capacity(requests.len());
-        requests.iter().for_each(|request| request.handler.expect(replicas, &mut producers));
-        Log::expect_producers(&producers);
+    /// A hint that it will soon be looked at, for one that another core has parsed.
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.handler);
+    }
+
+    /// A hint that these will soon be handled. In one pass their cache misses overlap.
+    pub fn expect<'a>(requests: impl ExactSizeIterator<Item = &'a Self>, replicas: &'a Replicas) {
+        let mut appends = Vec::with_capacity(requests.len());
+        requests.for_each(|request| request.handler.expect(replicas, &mut appends));
+        Log::expect_appends(&appends);
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.

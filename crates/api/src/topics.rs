@@ -1,12 +1,12 @@
 //! From what a client calls a topic or partition to what the image holds, and back.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::messages::{self, TopicName};
 use shoal_kafka_codec::{ErrorCode, Writer};
 use shoal_metadata::{Image, Partition, Topic};
+use smol_str::SmolStr;
 use uuid::Uuid;
 
 use crate::failure::Failure;
@@ -14,7 +14,7 @@ use crate::failure::Failure;
 /// Newer versions of an API use ids, so that a topic is not mistaken for a deleted one of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TopicKey {
-    Name(Arc<str>),
+    Name(SmolStr),
     Id(Uuid),
 }
 

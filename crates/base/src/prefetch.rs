@@ -4,7 +4,8 @@
 #[inline]
 pub fn prefetch(from: *const u8, bytes: usize) {
     const CACHE_LINE: usize = 64;
-    (0..bytes + CACHE_LINE).step_by(CACHE_LINE).for_each(|at| prefetch_line(from.wrapping_add(at)));
+    (0..bytes).step_by(CACHE_LINE).for_each(|at| prefetch_line(from.wrapping_add(at)));
+    prefetch_line(from.wrapping_add(bytes.saturating_sub(1)));
 }
 
 /// For a buffer that grows by a few hundred bytes at a time, into memory that is cold or in another core's cache.

@@ -9,7 +9,7 @@ use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
-use shoal_replication::{self as replication, LinkId, Replicas};
+use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, Replicas};
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 
@@ -20,6 +20,9 @@ const SLOW_START: Duration = Duration::from_secs(2);
 
 /// So that a storm of connections costs the control plane at most a hundred messages a second for each keeper of its list.
 const BETWEEN_NEW_CLIENTS: Duration = Duration::from_millis(10);
+
+/// In [`api::Request::memory`]. Such a write takes too little time for it to matter whose visit pays for that.
+const SMALL_WRITE: usize = 8 << 10;
 
 /// A link is an authenticated, ordered, two-way stream of frames between two brokers.
 pub enum DataInput {
@@ -82,6 +85,8 @@ pub enum DataOutput {
 pub struct DataPlane {
     api: Api,
     replicas: Replicas,
+    /// Small writes wait here for a few others, or for any other input, so that their memory can be fetched together.
+    writes: Vec<(ConnectionId, api::Request)>,
     serving: bool,
     has_floating_ip: bool,
     /// The clients that the control plane has not been told of, and the earliest time to tell it.
@@ -108,6 +113,7 @@ impl DataPlane {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
                 .supporting(config.versions),
             replicas: Replicas::new(config.registration.sender(), store),
+            writes: Vec::new(),
             serving: false,
             has_floating_ip: config.registration.floating_ip.is_some(),
             new_clients: (Vec::new(), Moment::START),
@@ -126,6 +132,32 @@ impl DataPlane {
     }
 
     pub fn handle(&mut self, now: Now, input: DataInput) {
+        match input {
+            DataInput::ClientRequest(connection, request) if self.may_wait(&request) => {
+                self.writes.push((connection, request));
+                if self.writes.len() == LOOK_AHEAD {
+                    self.handle_writes(now);
+                }
+            }
+            input => {
+                self.handle_writes(now);
+                self.handle_at_once(now, input);
+            }
+        }
+    }
+
+    /// A quota must have been charged for one write before the next is let in.
+    fn may_wait(&self, request: &api::Request) -> bool {
+        request.pipelines() && request.memory() <= SMALL_WRITE && self.replicas.image().quotas().is_empty()
+    }
+
+    fn handle_writes(&mut self, now: Now) {
+        let Self { api, replicas, writes, .. } = self;
+        api::Request::expect(writes.iter().map(|(_, request)| request), replicas);
+        writes.drain(..).for_each(|(from, request)| api.handle_request(now, from, request, replicas));
+    }
+
+    fn handle_at_once(&mut self, now: Now, input: DataInput) {
         let Self { api, replicas, .. } = self;
         match input {
             DataInput::ClientConnected(connection, from) => {
@@ -208,6 +240,7 @@ impl DataPlane {
 
     /// Work for the disk and for followers comes before answers to clients, since more waits on it.
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
+        self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
         self.replicas.poll(now, &mut self.from_replicas);

@@ -43,7 +43,7 @@ pub use barrier::{Arrival, Claim, Passage};
 pub use link::LARGEST_FRAME;
 pub use message::Inquiry;
 pub use notice::{LinkId, Notice, Output, Refusal, Waiter, Written};
-pub use replicas::Replicas;
 pub use replicas::read::{Isolation, Offsets, Read};
 pub use replicas::serve::Leading;
+pub use replicas::{LOOK_AHEAD, Replicas};
 pub use shoal_storage::{Pick, Reader};

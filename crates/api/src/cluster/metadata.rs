@@ -71,8 +71,9 @@ impl Handler for MetadataRequest {
                         (Ok(topic), _) => write_topic(&mut writer, topic),
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) if create => {
                             let refusal = rights.to_create(image, name).err();
-                            let error =
-                                refusal.unwrap_or_else(|| api.forwarded_requests.create_on_first_use(name));
+                            let error = refusal.unwrap_or_else(|| {
+                                api.forwarded_requests.create_on_first_use(&name.as_str().into())
+                            });
                             write_missing(&mut writer, key, error);
                         }
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {
@@ -80,7 +81,7 @@ impl Handler for MetadataRequest {
                                 && !topics::is_internal(name)
                                 && notes.next().is_some()
                             {
-                                api.missing_topics.note(now.at, name);
+                                api.missing_topics.note(now.at, &name.as_str().into());
                             }
                             write_missing(&mut writer, key, topics::missing(name));
                         }

@@ -7,7 +7,8 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{
-    About, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version, prefetch_value,
+    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version,
+    prefetch_value,
 };
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
@@ -52,7 +53,7 @@ pub(crate) struct Produce {
     /// The quota that it was charged to.
     quota: Option<Box<ProduceQuota>>,
     throttled_until: Moment,
-    entries: SmallVec<[Entry; 2]>,
+    entries: SmallVec<[Entry; 1]>,
 }
 
 /// One partition's batch.
@@ -218,15 +219,12 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn expect<'a>(&self, replicas: &'a Replicas, producers: &mut Vec<(&'a Log, i64)>) {
-        for entry in self.entries.iter().take(self.entries.inline_size()) {
+    fn expect<'a>(&'a self, replicas: &'a Replicas, appends: &mut Vec<(&'a Log, BatchHeader<'a>)>) {
+        for entry in &self.entries {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            if let Some((log, sequence)) = id.ok().and_then(|id| replicas.store().log(id)).zip(entry.sequence)
-            {
-                producers.push((log, sequence.producer));
-            }
+            appends.extend(id.ok().and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())));
         }
     }
 

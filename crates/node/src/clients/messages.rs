@@ -61,7 +61,7 @@ impl<T> Orders<T> {
 pub struct Reports<T> {
     /// Each with how many of `requests` are its own.
     pub(super) clients: Vec<(ConnectionId, Status, usize)>,
-    pub requests: Vec<Request>,
+    pub(super) requests: Vec<Request>,
     pub(super) returned: Vec<(ConnectionId, Box<T>)>,
 }
 

@@ -30,7 +30,7 @@ mod writes;
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark, prefetch_value};
 use shoal_metadata::{Partition, Reach, TopicConfig};
 use shoal_storage::{Cutoffs, History, SequenceCheck};
 
@@ -222,6 +222,14 @@ impl Leader {
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
         waiter.into_iter().for_each(|waiter| self.writes.add(cx, end, waiter, written));
+    }
+
+    /// A hint that a copy will soon have synced more.
+    pub fn expect_progress(&self) {
+        prefetch_value(&self.epoch);
+        prefetch_value(&self.own);
+        prefetch_value(&self.followers);
+        prefetch_value(&self.writes);
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {

@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 
-use super::Replicas;
+use super::{LOOK_AHEAD, Replicas};
 use crate::link::BadFrame;
 use crate::role::Role;
 
@@ -23,11 +23,15 @@ impl Replicas {
         let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut()) else { return Ok(()) };
         self.points.extend(link.awaited.take(count)?);
         // The last point of a log stands for those before it, so a busy log is committed once for the whole frame.
-        for point in self.points.drain(..).rev() {
-            if let Some(Role::Leader(leader)) = self.roles.get_mut(&point.session.partition) {
-                leader.handle_synced(&mut self.cx, from, point);
+        for points in self.points.rchunks(LOOK_AHEAD) {
+            points.iter().for_each(|point| _ = self.expect(point.session.partition));
+            for &point in points.iter().rev() {
+                if let Some(Role::Leader(leader)) = self.roles.get_mut(&point.session.partition) {
+                    leader.handle_synced(&mut self.cx, from, point);
+                }
             }
         }
+        self.points.clear();
         Ok(())
     }
 }

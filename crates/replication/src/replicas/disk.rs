@@ -3,7 +3,7 @@
 use shoal_base::PartitionId;
 use shoal_storage as storage;
 
-use super::Replicas;
+use super::{LOOK_AHEAD, Replicas};
 use crate::context::AfterSync;
 use crate::message::{FromFollower, Message};
 use crate::notice::Notice;
@@ -42,9 +42,13 @@ impl Replicas {
             }
         }
         // As with a follower's points, the last of a log stands for those before it.
-        for (id, epoch, end) in self.held.drain(..).rev() {
-            self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_sync(cx, end));
+        for held in self.held.rchunks(LOOK_AHEAD) {
+            held.iter().for_each(|&(id, ..)| _ = self.expect(id));
+            for &(id, epoch, end) in held.iter().rev() {
+                self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_sync(&mut self.cx, end));
+            }
         }
+        self.held.clear();
     }
 
     pub(super) fn read_storage_notices(&mut self) {

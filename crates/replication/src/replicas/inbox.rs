@@ -3,19 +3,23 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Sender};
+use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, Sender};
 use shoal_storage::Log;
 use smallvec::SmallVec;
 
-use super::Replicas;
+use super::{LOOK_AHEAD, Replicas};
 use crate::context::AfterSync;
 use crate::link::{Append, BadFrame, FrameReader};
-use crate::message::{FromFollower, Inquiry, Message, Session};
+use crate::message::{FromFollower, FromLeader, Inquiry, Message, Session};
 use crate::notice::LinkId;
 use crate::role::Role;
 
-/// How many batches of a frame are looked at together, before they are appended.
-const LOOK_AHEAD: usize = 32;
+/// The messages that every write causes.
+pub enum Step {
+    Append(Append),
+    Committed(Session, Offset),
+    Saved(Session, Offset),
+}
 
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
@@ -131,17 +135,31 @@ impl Replicas {
         let mut batch_bytes = 0;
         loop {
             let message = frame.message();
-            let is_append = matches!(message, Ok(Some(Message::Append { .. })));
-            if !is_append || self.appends.len() == LOOK_AHEAD {
-                self.take_appends(from)?;
+            let is_step = matches!(
+                message,
+                Ok(Some(
+                    Message::Append { .. }
+                        | Message::ToFollower(_, FromLeader::Committed(_))
+                        | Message::ToLeader(_, FromFollower::Saved(_))
+                ))
+            );
+            if !is_step || self.steps.len() == LOOK_AHEAD {
+                self.take_steps(from)?;
             }
             let Some(message) = message? else { break };
             let cx = &mut self.cx;
             match message {
                 Message::Append { session, high_watermark, is_point } => {
-                    let batch = frame.batch().inspect_err(|_| self.appends.clear())?;
+                    let batch = frame.batch().inspect_err(|_| self.steps.clear())?;
                     batch_bytes += batch.len();
-                    self.appends.push(Append { session, high_watermark, is_point, batch });
+                    self.steps.push(Step::Append(Append { session, high_watermark, is_point, batch }));
+                }
+                Message::ToFollower(session, ref said @ FromLeader::Committed(offset)) => {
+                    batch_bytes += said.credited_bytes();
+                    self.steps.push(Step::Committed(session, offset));
+                }
+                Message::ToLeader(session, FromFollower::Saved(offset)) => {
+                    self.steps.push(Step::Saved(session, offset))
                 }
                 Message::Point(session, end) => {
                     batch_bytes += 1;
@@ -156,12 +174,7 @@ impl Replicas {
                 }
                 Message::ToFollower(session, said) => {
                     batch_bytes += said.credited_bytes();
-                    if let Some(Role::Follower(follower)) = self.roles.get_mut(&session.partition)
-                        && follower.is_in(from, session)
-                    {
-                        follower.handle(cx, said);
-                        follower.tell_readers_of_commit(cx);
-                    }
+                    self.pass_to_follower(from, session, said);
                 }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
                 Message::AnyNews { round, index } => self.answer_question(from, round, index),
@@ -211,33 +224,55 @@ impl Replicas {
         Ok(batch_bytes)
     }
 
-    /// Looking up a producer misses the cache twice, which is most of what a small batch costs a follower.
-    /// In a tight loop the processor overlaps those misses.
-    fn take_appends(&mut self, from: BrokerId) -> Result<(), BadFrame> {
-        let mut appends = std::mem::take(&mut self.appends);
-        let with_log = |it: &Append| {
-            Some((self.cx.store.log(it.session.partition)?, it.batch.header().sequence()?.producer))
-        };
-        Log::expect_producers(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends.iter().filter_map(with_log)));
-
-        for Append { session, high_watermark, is_point, batch } in appends.drain(..) {
-            let end = batch.header().end_offset();
-            let is_level = match self.roles.get_mut(&session.partition) {
-                Some(Role::Follower(follower)) if follower.is_in(from, session) => {
-                    follower.append(&mut self.cx, batch, high_watermark)?;
-                    follower.tell_readers_of_commit(&mut self.cx);
-                    is_point && follower.stamp_if_level(&mut self.cx, end)
+    /// Waiting for memory is most of what a small batch costs, so that of all the steps is fetched first.
+    fn take_steps(&mut self, from: BrokerId) -> Result<(), BadFrame> {
+        let mut steps = std::mem::take(&mut self.steps);
+        let appends = steps.iter().filter_map(|step| match step {
+            Step::Append(it) => Some((self.expect(it.session.partition)?, it.batch.header())),
+            Step::Committed(session, _) | Step::Saved(session, _) => self.expect(session.partition).and(None),
+        });
+        Log::expect_appends(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends));
+        for step in steps.drain(..) {
+            match step {
+                Step::Append(append) => self.take_append(from, append)?,
+                Step::Committed(session, offset) => {
+                    self.pass_to_follower(from, session, FromLeader::Committed(offset))
                 }
-                _ => {
-                    self.refuse_if_ended(from, session.partition, session.epoch);
-                    false
+                Step::Saved(session, offset) => {
+                    self.pass_to_leader(from, session, FromFollower::Saved(offset))
                 }
-            };
-            if let Some(peer) = self.cx.links.peer(from).filter(|_| is_point) {
-                peer.owe(is_level.then_some(session));
             }
         }
-        self.appends = appends;
+        self.steps = steps;
+        Ok(())
+    }
+
+    fn pass_to_follower(&mut self, from: BrokerId, session: Session, said: FromLeader) {
+        if let Some(Role::Follower(follower)) = self.roles.get_mut(&session.partition)
+            && follower.is_in(from, session)
+        {
+            follower.handle(&mut self.cx, said);
+            follower.tell_readers_of_commit(&mut self.cx);
+        }
+    }
+
+    fn take_append(&mut self, from: BrokerId, append: Append) -> Result<(), BadFrame> {
+        let Append { session, high_watermark, is_point, batch } = append;
+        let end = batch.header().end_offset();
+        let is_level = match self.roles.get_mut(&session.partition) {
+            Some(Role::Follower(follower)) if follower.is_in(from, session) => {
+                follower.append(&mut self.cx, batch, high_watermark)?;
+                follower.tell_readers_of_commit(&mut self.cx);
+                is_point && follower.stamp_if_level(&mut self.cx, end)
+            }
+            _ => {
+                self.refuse_if_ended(from, session.partition, session.epoch);
+                false
+            }
+        };
+        if let Some(peer) = self.cx.links.peer(from).filter(|_| is_point) {
+            peer.owe(is_level.then_some(session));
+        }
         Ok(())
     }
 

@@ -20,9 +20,9 @@ use std::collections::VecDeque;
 
 use shoal_base::{
     BrokerId, Date, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, Timekeeper, TransactionMessage,
-    earliest, mark,
+    earliest, mark, prefetch_value,
 };
-use shoal_storage::{Done, Health, Job, ProducerUsage, Store};
+use shoal_storage::{Done, Health, Job, Log, ProducerUsage, Store};
 
 use crate::catch_up::CatchUp;
 use crate::context::{Asked, Context, Copying};
@@ -30,7 +30,6 @@ use crate::damage::Repairs;
 use crate::deleted_topics::DeletionReporter;
 use crate::inquiry::Inquiries;
 use crate::isolation::Contact;
-use crate::link::Append;
 use crate::link::confirmations::Point;
 use crate::message::Message;
 use crate::notice::{LinkId, Output};
@@ -41,6 +40,9 @@ use crate::strays::Strays;
 use crate::timeouts::REVIEW;
 use crate::usage::UsageReporter;
 use crate::verification::Verifications;
+
+/// How many writes have their memory fetched together, before a step of each is taken.
+pub const LOOK_AHEAD: usize = 32;
 
 pub struct Replicas {
     roles: Roles,
@@ -72,7 +74,7 @@ pub struct Replicas {
     jobs: Vec<Job>,
     points: Vec<Point>,
     held: Vec<(PartitionId, LeaderEpoch, Offset)>,
-    appends: Vec<Append>,
+    steps: Vec<inbox::Step>,
 }
 
 impl Replicas {
@@ -102,7 +104,7 @@ impl Replicas {
             jobs: Vec::new(),
             points: Vec::new(),
             held: Vec::new(),
-            appends: Vec::new(),
+            steps: Vec::new(),
         }
     }
 
@@ -218,6 +220,16 @@ impl Replicas {
             self.cx.tiering.deadline(),
             self.cx.store.deadline(),
         ])
+    }
+
+    /// A hint that the partition will soon be worked on. Hints that are given together wait for memory together.
+    pub fn expect(&self, id: PartitionId) -> Option<&Log> {
+        match self.roles.get(&id)? {
+            Role::Leader(leader) => leader.expect_progress(),
+            Role::Follower(follower) => prefetch_value(&**follower),
+            _ => {}
+        }
+        self.cx.store.log(id).inspect(|log| log.expect_commit())
     }
 
     fn set_time(&mut self, now: Now) {

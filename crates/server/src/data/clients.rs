@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mio::Registry;
 use shoal_base::{Moment, Now};
-use shoal_node::clients::{self, Moves, Reports};
+use shoal_node::clients::{self, Moves};
 use shoal_node::{
     ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Recompression, Request,
     Tenant,
@@ -40,7 +40,6 @@ impl Limits {
 /// Where requests go. Tests take the data plane's place.
 pub trait Plane {
     fn expect(&self, _: ConnectionId) {}
-    fn expect_requests(&self, _: &[Request]) {}
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
@@ -49,10 +48,6 @@ pub trait Plane {
 impl Plane for DataPlane {
     fn expect(&self, id: ConnectionId) {
         DataPlane::expect(self, id);
-    }
-
-    fn expect_requests(&self, requests: &[Request]) {
-        Request::expect(requests, self.replicas());
     }
 
     fn handle(&mut self, now: Now, input: DataInput) {
@@ -153,18 +148,6 @@ impl Clients {
             scheduler
                 .serve(now.at, &mut Visitor { now, plane, scratch, threads, moves, nonsense, stopwatch });
         }
-    }
-
-    pub fn handle_reports(
-        &mut self,
-        now: Moment,
-        registry: &Registry,
-        reports: Reports<Connection>,
-        plane: &impl Plane,
-        threads: &mut IoThreads,
-    ) {
-        plane.expect_requests(&reports.requests);
-        self.all.handle_reports(now, registry, reports, threads);
     }
 }
 

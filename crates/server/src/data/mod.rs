@@ -314,13 +314,7 @@ impl DataLoop {
             DataMail::Reports(mut reports) => {
                 let registry = self.reactor.registry();
                 self.links.handle_reports(registry, &mut reports, inputs);
-                self.clients.handle_reports(
-                    clock::moment(),
-                    registry,
-                    reports.clients,
-                    &self.plane,
-                    &mut self.io_threads,
-                );
+                self.clients.handle_reports(clock::moment(), registry, reports.clients, &mut self.io_threads);
             }
             DataMail::Stop { until } => self.stop_by = Some(until),
         }

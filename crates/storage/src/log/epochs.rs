@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Incarnation, LeaderEpoch, Offset};
+use shoal_base::{Incarnation, LeaderEpoch, Offset, prefetch_value};
 
 use super::Log;
 
@@ -93,6 +93,10 @@ impl Epochs {
             self.extend(end, &[unexpected]);
             self.extend(batch.end, &expected);
         }
+    }
+
+    pub fn prefetch_last(&self) {
+        self.0.last().into_iter().for_each(prefetch_value);
     }
 
     pub fn expect(&mut self, end: Offset, history: &History) {

@@ -19,7 +19,9 @@ mod transactions;
 mod transferred;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchHeader, ClusterTime, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
+use shoal_base::{
+    Batch, BatchHeader, ClusterTime, LeaderEpoch, Moment, Offset, Retention, Sequence, mark, prefetch_value,
+};
 use uuid::Uuid;
 
 pub use self::ages::Age;
@@ -244,11 +246,26 @@ impl Log {
         self.state.producers.knows(producer)
     }
 
-    /// A hint that batches of these producers will soon be appended to these logs. They then wait for memory together,
-    /// where the appends would wait one after another.
-    pub fn expect_producers(coming: &[(&Self, i64)]) {
-        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_entry(producer));
-        coming.iter().for_each(|&(log, producer)| log.state.producers.prefetch_batches(producer));
+    /// A hint that these batches will soon be appended to these logs. Each step takes what the last has fetched. So they wait
+    /// for memory together, where the appends would wait one after another.
+    pub fn expect_appends(coming: &[(&Self, BatchHeader<'_>)]) {
+        let producers =
+            || coming.iter().filter_map(|(log, it)| Some((&log.state.producers, it.sequence()?.producer)));
+        coming.iter().for_each(|&(log, _)| prefetch_value(log));
+        for &(Self { state, tail, .. }, header) in coming {
+            state.producers.prefetch_table();
+            state.epochs.prefetch_last();
+            state.arrivals.entries().last().into_iter().for_each(prefetch_value);
+            tail.expect_push(header.size());
+        }
+        producers().for_each(|(all, producer)| all.prefetch_entry(producer));
+        producers().for_each(|(all, producer)| all.prefetch_batches(producer));
+    }
+
+    /// A hint that its high watermark will soon be looked at, or raised.
+    pub fn expect_commit(&self) {
+        [&self.state.committed, &self.state.end, &self.logged_commit].into_iter().for_each(prefetch_value);
+        prefetch_value(&self.state.transactions);
     }
 
     pub(crate) fn producer_bytes(&self) -> TierBytes {

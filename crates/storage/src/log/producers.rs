@@ -383,6 +383,10 @@ impl Producers {
         self.known.get(producer).is_some()
     }
 
+    pub fn prefetch_table(&self) {
+        prefetch_value(&*self.known);
+    }
+
     /// Starts to bring the producer's entry into the cache.
     pub fn prefetch_entry(&self, producer: i64) {
         self.known.prefetch(producer);

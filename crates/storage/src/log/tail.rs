@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::{iter, mem};
+use std::{iter, mem, ptr};
 
 use bytes::Bytes;
 use shoal_base::{Batch, BatchHeader, Batches, Offset, Threshold, prefetch, threshold};
@@ -96,6 +96,14 @@ impl Tail {
         }
     }
 
+    /// A hint. The batch will go to memory that nothing has touched for seconds.
+    pub fn expect_push(&self, bytes: usize) {
+        self.batches.back().inspect(|&last| prefetch(ptr::from_ref(last).cast(), 2 * size_of::<Slot>()));
+        if bytes <= self.open.capacity() - self.open.len() {
+            prefetch(self.open.as_ptr_range().end, bytes);
+        }
+    }
+
     /// Packs grow with the tail, so that a quiet log holds little room.
     fn pack(&mut self, batch: &Batch) {
         if self.open.spare_capacity_mut().len() < batch.len() {
@@ -104,9 +112,6 @@ impl Tail {
             self.open.reserve_exact(size.clamp(batch.len(), LARGEST_PACK));
         }
         self.open.extend_from_slice(batch);
-        // The log's next batch will go to memory that nothing has touched for seconds.
-        let room = self.open.spare_capacity_mut();
-        prefetch(room.as_ptr().cast(), room.len().min(batch.len()));
     }
 
     fn close_pack(&mut self) {
