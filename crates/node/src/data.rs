@@ -105,6 +105,7 @@ impl DataPlane {
     /// Blocks while it reads the WAL.
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let mut store = Store::recover_with(disk, limits)?;
+        store.sync_on_demand();
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
         let heir_of = store.begin_run(disk, config.registration.incarnation)?;
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
@@ -287,12 +288,7 @@ impl DataPlane {
         }));
     }
 
-    /// From now on no poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes one when the plane
-    /// [wants](Self::wants_sync) it.
-    pub fn sync_on_demand(&mut self) {
-        self.replicas.sync_on_demand();
-    }
-
+    /// No poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes another turn while this says so.
     pub fn wants_sync(&self) -> bool {
         self.replicas.store().wants_sync()
     }

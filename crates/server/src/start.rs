@@ -171,9 +171,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
                 .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                 .run()
         });
-        if result.is_err() {
-            control.send(ControlMail::DataEnded(result));
-        }
+        control.send(ControlMail::DataEnded(result));
     };
     thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;
 

@@ -1,5 +1,5 @@
 //! Threads for calls that block. They are made when there is work and retire when there is none,
-//! so an idle broker has only its two event loops.
+//! so an idle broker has none of them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};

@@ -59,7 +59,7 @@ impl Checkpoint {
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![0; 8];
-        postcard::to_io(&(FORMAT, self), &mut bytes).expect("our own types always encode");
+        shoal_base::encode_onto(&mut bytes, &(FORMAT, self));
         let len = u32::try_from(bytes.len() - 8).expect("a checkpoint is far smaller than memory");
         bytes[4..8].copy_from_slice(&len.to_le_bytes());
         let checksum = crc32c(&bytes[4..]);

@@ -20,7 +20,7 @@ const SHARE: u32 = 12;
 const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
 /// trickles then take less of it from writers.
-const TURNS_A_TRICKLE: u32 = 6;
+const TURNS_A_TRICKLE: u32 = 4;
 const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
@@ -64,9 +64,7 @@ impl Pace {
     pub fn between_trickles(&self, now: Moment) -> Duration {
         match self.wait(now) {
             Duration::ZERO => Duration::ZERO,
-            wait => MOST_BETWEEN_TRICKLES.min(
-                wait.max(self.between_turns) * if wait.as_micros() > 1400 { 4 } else { TURNS_A_TRICKLE },
-            ),
+            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
         }
     }
 

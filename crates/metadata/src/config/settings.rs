@@ -95,7 +95,7 @@ impl Default for Settings {
             longest_transaction: Duration::from_mins(15),
             transactional_id_expiry: Duration::from_hours(7 * 24),
             retention_grace: Retention::default().grace,
-            longest_gathering: Duration::from_micros(1000),
+            longest_gathering: Duration::from_micros(1500),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
             fetch_from_followers: true,

@@ -133,10 +133,6 @@ impl Replicas {
     }
 
     /// See [`Store::sync_on_demand`].
-    pub fn sync_on_demand(&mut self) {
-        self.cx.store.sync_on_demand();
-    }
-
     pub fn next_sync(&mut self, now: Now) -> Option<Job> {
         self.cx.store.next_sync(now)
     }

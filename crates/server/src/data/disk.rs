@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use shoal_base::Moment;
 use shoal_disk::Disk;
 use shoal_node::DataInput;
 use shoal_node::storage::{Done, Job, Lane};
@@ -22,12 +23,15 @@ const QUICK_SYNC_BYTES: u64 = 512 << 10;
 const QUICK_SYNC: Duration = Duration::from_micros(1500);
 /// About so many syncs make that average.
 const RECENT_SYNCS: u64 = 16;
+/// Old data moves by many short steps, each of which would wait for a sync. So none is quick for this long after such a step.
+const AFTER_OLD_DATA: Duration = Duration::from_millis(20);
 
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
     done: Mailbox<DataMail>,
     wal: Workers,
     mean_sync_micros: Arc<AtomicU64>,
+    old_data_until: Moment,
     background: Workers,
     read: Workers,
     transfer: Workers,
@@ -41,6 +45,7 @@ impl DiskLanes {
             done,
             wal,
             mean_sync_micros: Arc::default(),
+            old_data_until: Moment::START,
             background,
             read: Workers::new("read", READERS),
             transfer: Workers::new("transfer", TRANSFER_THREADS),
@@ -52,7 +57,10 @@ impl DiskLanes {
         &*self.disk
     }
 
-    pub fn run(&self, job: Job) {
+    pub fn run(&mut self, job: Job) {
+        if matches!(job.lane(), Lane::Read | Lane::Transfer) {
+            self.old_data_until = clock::moment() + AFTER_OLD_DATA;
+        }
         let workers = match job.lane() {
             Lane::Wal => &self.wal,
             Lane::Background => &self.background,
@@ -65,7 +73,7 @@ impl DiskLanes {
 
     pub fn is_quick(&self, sync: &Job) -> bool {
         let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC
+        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
     }
 
     /// For any thread to run.

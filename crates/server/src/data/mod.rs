@@ -17,6 +17,7 @@ mod standby;
 #[cfg(test)]
 mod tests;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, thread};
@@ -46,14 +47,13 @@ use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, clock};
 
-/// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those.
-const SHORT_TURN: Duration = Duration::from_micros(600);
+/// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those. It
+/// is less than the clients' part of a turn, so one that is behind with them never waits.
+const SHORT_TURN: Duration = Duration::from_micros(900);
 /// About so many turns make that average.
 const RECENT_TURNS: u32 = 8;
 /// The longest that a disk can hold up clients and links.
 const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
-static X: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("X").map_or(2, |it| it.parse().unwrap()));
 
 pub struct DataLoop {
     plane: DataPlane,
@@ -146,62 +146,70 @@ impl DataLoop {
         Self { needs_open_cluster, ..self }
     }
 
-    /// Unless it fails to begin, the control thread is told of its end, perhaps by another thread.
     pub fn run(self) -> Result<(), Error> {
         let standby = Arc::new(Standby::new().map_err(Error::System)?);
         let (other, theirs) = (thread::Builder::new().name("standby".into()), Arc::clone(&standby));
-        other.spawn(move || Self::work(theirs.wait(), &theirs)).map_err(Error::System)?;
-        Box::new(self).work(&standby);
-        Ok(())
-    }
-
-    fn work(mut self: Box<Self>, standby: &Standby<Box<Self>>) {
+        other.spawn(move || Self::stand_by(&theirs)).map_err(Error::System)?;
         crate::recycling::begin_on_this_thread();
-        self.io_threads.take_over();
-        let outcome = loop {
-            if let Some(sync) = self.begin_turn() {
-                self = self.wait_for(sync, standby);
+        let mut this = Box::new(self);
+        loop {
+            match this.begin_turn() {
+                Some(sync) if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
+                    this = this.wait_for(sync, &standby);
+                }
+                sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
             }
-            match self.end_turn().map(|()| self.stop_by) {
-                Ok(None) => {}
-                ended => break ended.map(|until| until.into_iter().for_each(|until| self.wind_down(until))),
+            if let ControlFlow::Break(outcome) = this.finish_turn() {
+                return outcome;
             }
-        };
-        self.control.send(ControlMail::DataEnded(outcome));
+        }
     }
 
-    /// Returns the sync that this thread should make itself, if any.
+    fn stand_by(standby: &Standby<Box<Self>>) {
+        loop {
+            let mut this = standby.take_over();
+            this.io_threads.take_over();
+            this.deadline = Some(Moment::START);
+            while !standby.is_wanted_back() {
+                this.begin_turn().into_iter().for_each(|sync| this.disk.run(sync));
+                if let ControlFlow::Break(outcome) = this.finish_turn() {
+                    return this.control.send(ControlMail::DataEnded(outcome));
+                }
+            }
+            standby.give_back(this);
+        }
+    }
+
+    /// Returns the turn's sync, if it has one.
     fn begin_turn(&mut self) -> Option<Job> {
         self.reactor.wait(self.deadline, &mut self.mail);
-        // The other thread, when it first takes over, begins a turn at once.
-        (self.turn_began, self.deadline) = (clock::moment(), Some(Moment::START));
+        self.turn_began = clock::moment();
         self.take_in();
         self.io_threads.review(self.turn_began, self.clients.scheduler.backlog());
-        if *X == 0 {
-            return None;
-        }
-        self.plane.sync_on_demand();
-        let sync = self.plane.next_sync(clock::now())?;
-        if *X >= 2 && self.mean_turn < SHORT_TURN * (*X - 1) && self.disk.is_quick(&sync) {
-            return Some(sync);
-        }
-        self.disk.run(sync);
-        None
+        self.plane.next_sync(clock::now())
     }
 
-    /// If the other thread has taken over meanwhile, this returns only once that is held up in turn.
     fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
         let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
-        let (kept, done) = standby.cover(self, PATIENCE_WITH_A_SYNC, sync);
-        mailbox.send(DataMail::Input(DataInput::Disk(done)));
-        let mut this = kept.unwrap_or_else(|| {
-            let mut this = standby.wait();
+        standby.put_down(self, PATIENCE_WITH_A_SYNC);
+        let done = DataMail::Input(DataInput::Disk(sync()));
+        let (mut this, was_taken) = standby.pick_up(|| mailbox.send(done));
+        if was_taken {
             this.io_threads.take_over();
-            this
-        });
+        }
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
         this
+    }
+
+    fn finish_turn(&mut self) -> ControlFlow<Result<(), Error>> {
+        let outcome = self.serve_and_rest();
+        match self.stop_by {
+            None if outcome.is_ok() => return ControlFlow::Continue(()),
+            Some(until) if outcome.is_ok() => self.wind_down(until),
+            _ => {}
+        }
+        ControlFlow::Break(outcome)
     }
 
     /// All that the last wait found, but for the clients' requests.
@@ -222,12 +230,10 @@ impl DataLoop {
         self.inputs.drain(..).for_each(|input| self.plane.handle(now, input));
     }
 
-    fn end_turn(&mut self) -> Result<(), Error> {
+    fn serve_and_rest(&mut self) -> Result<(), Error> {
         let now = clock::now();
         self.serve_clients(now);
-        if *X > 0 {
-            self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
-        }
+        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
         self.open_mail();
         self.handle_inputs(now);
 

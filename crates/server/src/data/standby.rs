@@ -1,13 +1,11 @@
 //! Lets the data thread wait for a sync itself, without being held up by a disk that hangs.
 //!
-//! For the time of the sync it puts its whole state down. If the sync takes too long, a second thread picks that up and is
-//! the data thread from then on, and the first stands by once its sync has ended. Otherwise the second thread sleeps through
-//! it all. See journal/sync-in-the-turn.md.
+//! For the time of the sync it puts its whole state down. If the sync takes too long, a second thread picks that up, and
+//! takes the turns until the sync has ended. Otherwise it sleeps through it all. See journal/sync-in-the-turn.md.
 
-use std::ffi::CStr;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rustix::time::{
@@ -15,77 +13,102 @@ use rustix::time::{
 };
 
 pub struct Standby<T> {
-    put_down: Mutex<Option<T>>,
+    place: Mutex<Place<T>>,
+    given_back: Condvar,
     timer: OwnedFd,
+}
+
+enum Place<T> {
+    /// One of the two threads works with it.
+    Taken,
+    PutDown(T),
+    /// The standby has it, and the sync has ended.
+    Wanted,
+    GivenBack(T),
 }
 
 impl<T> Standby<T> {
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(Self { put_down: Mutex::default(), timer })
+        Ok(Self { place: Mutex::new(Place::Taken), given_back: Condvar::new(), timer })
     }
 
-    /// Gives the state back, unless `sync` took longer than `patience` and the other thread has it.
-    pub fn cover<R>(&self, state: T, patience: Duration, sync: impl FnOnce() -> R) -> (Option<T>, R) {
-        let it_value = patience.try_into().expect("it is short");
-        // Under the lock, so that the state is there however soon the timer runs out.
-        let mut put_down = self.put_down();
-        timerfd_settime(
-            &self.timer,
-            TimerfdTimerFlags::empty(),
-            &Itimerspec { it_interval: Timespec::default(), it_value },
-        )
-        .expect("a timer can be set");
-        *put_down = Some(state);
-        drop(put_down);
-        name_thread(c"journal");
-        let outcome = sync();
-        let state = self.put_down().take();
-        (state.inspect(|_| name_thread(c"data")), outcome)
+    /// The standby takes over unless it is [picked up](Self::pick_up) within `patience`.
+    pub fn put_down(&self, state: T, patience: Duration) {
+        let time = Itimerspec { it_interval: Timespec::default(), it_value: patience.try_into().expect("it is short") };
+        let mut place = self.place();
+        *place = Place::PutDown(state);
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &time).expect("a timer can be set");
     }
 
-    /// Blocks until this thread must take over.
-    pub fn wait(&self) -> T {
-        name_thread(c"standby");
+    /// `wake` must make the standby finish a turn, if that has taken over. Also says whether it had.
+    pub fn pick_up(&self, wake: impl FnOnce()) -> (T, bool) {
+        let mut place = self.place();
+        wake();
         loop {
-            if rustix::io::read(&self.timer, &mut [0; 8]).is_ok()
-                && let Some(state) = self.put_down().take()
-            {
-                name_thread(c"data");
-                return state;
+            match std::mem::replace(&mut *place, Place::Taken) {
+                Place::PutDown(state) => return (state, false),
+                Place::GivenBack(state) => return (state, true),
+                Place::Taken | Place::Wanted => *place = Place::Wanted,
+            }
+            place = self.given_back.wait(place).expect("a panic ends the process");
+        }
+    }
+
+    /// Blocks until a sync is late.
+    pub fn take_over(&self) -> T {
+        loop {
+            _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            let mut place = self.place();
+            match std::mem::replace(&mut *place, Place::Taken) {
+                Place::PutDown(state) => return state,
+                other => *place = other,
             }
         }
     }
 
-    fn put_down(&self) -> MutexGuard<'_, Option<T>> {
-        self.put_down.lock().expect("a panic ends the process")
+    pub fn is_wanted_back(&self) -> bool {
+        matches!(*self.place(), Place::Wanted)
     }
-}
 
-/// A thread bears the name of its present job, so that one which hangs says in what.
-fn name_thread(name: &CStr) {
-    _ = rustix::thread::set_name(name);
+    /// Only once it is wanted.
+    pub fn give_back(&self, state: T) {
+        *self.place() = Place::GivenBack(state);
+        self.given_back.notify_one();
+    }
+
+    fn place(&self) -> MutexGuard<'_, Place<T>> {
+        self.place.lock().expect("a panic ends the process")
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
     use std::thread;
 
     use super::*;
 
     #[test]
-    fn the_other_thread_takes_over_only_from_a_sync_that_is_late() {
-        let standby = Standby::new().unwrap();
+    fn it_takes_over_only_from_a_sync_that_is_late_and_only_until_that_ends() {
+        let (standby, both) = (Standby::new().unwrap(), Barrier::new(2));
         thread::scope(|scope| {
-            let other = scope.spawn(|| standby.wait());
+            scope.spawn(|| {
+                let number: u32 = standby.take_over();
+                assert!(!standby.is_wanted_back());
+                both.wait();
+                both.wait();
+                assert!(standby.is_wanted_back());
+                standby.give_back(number + 1);
+            });
             for number in 0..100 {
-                assert_eq!(
-                    standby.cover(number, Duration::from_secs(600), thread::yield_now),
-                    (Some(number), ())
-                );
+                standby.put_down(number, Duration::from_secs(600));
+                thread::yield_now();
+                assert_eq!(standby.pick_up(|| {}), (number, false));
             }
-            let hangs_until_then = || other.join().unwrap();
-            assert_eq!(standby.cover(100, Duration::from_millis(1), hangs_until_then), (None, 100));
+            standby.put_down(100, Duration::from_micros(1));
+            both.wait();
+            assert_eq!(standby.pick_up(|| _ = both.wait()), (101, true));
         });
     }
 }

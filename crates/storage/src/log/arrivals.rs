@@ -18,8 +18,12 @@ impl Arrivals {
 
     /// No earlier than the batch that ends here really arrived.
     pub fn of(&self, end: Offset) -> ClusterTime {
+        self.entry_of(end).1
+    }
+
+    pub fn entry_of(&self, end: Offset) -> (Offset, ClusterTime) {
         let found = self.0.get(self.0.partition_point(|&(reached, _)| reached < end));
-        found.expect("every batch without a segment has an arrival").1
+        *found.expect("every batch without a segment has an arrival")
     }
 
     pub fn first(&self) -> Option<ClusterTime> {

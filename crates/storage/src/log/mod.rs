@@ -483,8 +483,12 @@ impl Log {
             last.open &= newest.since(last.created) < segment_age;
         }
         let mut pieces: Vec<Piece> = Vec::new();
+        let mut arrival = (Offset::MIN, ClusterTime::default());
         for mut batch in self.tail.flush(all) {
-            let arrived = arrivals.of(batch.header().end_offset());
+            if arrival.0 < batch.header().end_offset() {
+                arrival = arrivals.entry_of(batch.header().end_offset());
+            }
+            let (_, arrived) = arrival;
             if let Some(last) = segments.last_mut() {
                 last.open &= last.bytes() + batch.header().size() as u64 <= segment_bytes
                     && !self.announced.take_boundary(last.end);

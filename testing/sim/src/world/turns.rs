@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Offset, earliest, marks};
+use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
 use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput, FromData};
 
 use super::agenda::Alarm;
@@ -190,6 +190,7 @@ impl World {
         let Some(process) = self.process_mut(broker) else { return };
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
+        self.start_sync(broker, now);
         let (spent, has_served) = self.serve_clients(broker, now);
         let busy_until = self.now + spent;
         let Some(process) = self.process_mut(broker) else { return };
@@ -244,13 +245,25 @@ impl World {
             }
         }
         self.flush_clients(broker);
+        // The server would take a turn at once for this, and do nothing else in it.
+        if pace.is_zero() {
+            self.start_sync(broker, now);
+        }
+        let syncing = self.process(broker).filter(|it| it.data.wants_sync()).map(|_| Moment::START);
         let clients = self.process(broker).map(|process| &process.clients);
-        let (unserved, deadline) = clients
-            .map_or((None, None), |it| (it.all.scheduler.deadline(), earliest([deadline, it.deadline()])));
+        let (unserved, deadline) = clients.map_or((None, None), |it| {
+            (it.all.scheduler.deadline(), earliest([deadline, syncing, it.deadline()]))
+        });
         if unserved.is_none_or(|due| due > now.at) {
             self.let_work_gather(broker, now.at, pace);
         }
         self.sleep_until(broker, Plane::Data, deadline, had_work || has_served);
+    }
+
+    fn start_sync(&mut self, broker: BrokerId, now: Now) {
+        if let Some(sync) = self.process_mut(broker).and_then(|process| process.data.next_sync(now)) {
+            self.submit_job(broker, Work::Logs(sync));
+        }
     }
 
     /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.

@@ -31,6 +31,8 @@ use crate::events::Mailbox;
 pub const MOST_THREADS: usize = 8;
 /// A write passes an I/O thread ten times, so those let work gather for only this share of the data thread's time.
 const PACE_SHARE: u32 = 8;
+/// On two cores the one I/O thread is full long before the data thread is, so that keeps one client in so many.
+const STAYING_ON_TWO_CORES: u64 = 4;
 
 /// The data thread's end.
 pub struct IoThreads {
@@ -109,7 +111,8 @@ impl IoThreads {
 
 impl Threads<Connection> for IoThreads {
     fn place_of(&self, id: ConnectionId) -> Option<usize> {
-        (self.demand.threads > 0).then(|| jump_hash(id.0, self.demand.threads))
+        let stays = self.demand.most == 1 && id.0.is_multiple_of(STAYING_ON_TWO_CORES);
+        (self.demand.threads > 0 && !stays).then(|| jump_hash(id.0, self.demand.threads))
     }
 
     fn place_of_long_write(&mut self) -> Option<usize> {

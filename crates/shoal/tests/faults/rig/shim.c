@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -49,11 +50,20 @@ static int64_t monotonic_us(void) {
     return time.tv_sec * 1000000 + time.tv_nsec / 1000;
 }
 
+// The data thread makes quick syncs itself, and then counts as the journal's.
+static void name_caller(int file, char thread[16]) {
+    prctl(PR_GET_NAME, thread);
+    if (strcmp(thread, "data")) return;
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/journal-")) strcpy(thread, "journal");
+}
+
 // The delay is read again while the call waits, so lifting it also frees the calls that hang.
-static void delay(int call) {
+static void delay(int file, int call) {
     if (!orders || !orders->delay_us || !(orders->calls & call)) return;
     char thread[16] = {0};
-    prctl(PR_GET_NAME, thread);
+    name_caller(file, thread);
     if (orders->thread[0] && strcmp(thread, (const char *)orders->thread)) return;
     orders->calls_delayed++;
     int64_t start = monotonic_us(), left;
@@ -61,36 +71,36 @@ static void delay(int call) {
 }
 
 // The zeros with which the journal prepares its files are free, or they would take most of the rate.
-static void limit_rate(const void *bytes, size_t count) {
+static void limit_rate(int file, const void *bytes, size_t count) {
     static const char zeros[32];
     int64_t rate = orders ? orders->journal_bytes_a_second : 0;
     if (!rate || count < sizeof zeros || !memcmp(bytes, zeros, sizeof zeros)) return;
     char thread[16] = {0};
-    prctl(PR_GET_NAME, thread);
+    name_caller(file, thread);
     if (!strcmp(thread, "journal")) usleep(count * 1000000 / rate);
 }
 
 ssize_t pread64(int file, void *bytes, size_t count, off64_t position) {
     FIND_REAL(pread64);
-    delay(READS);
+    delay(file, READS);
     return real(file, bytes, count, position);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t position) {
     FIND_REAL(pwrite64);
-    delay(WRITES);
-    limit_rate(bytes, count);
+    delay(file, WRITES);
+    limit_rate(file, bytes, count);
     return real(file, bytes, count, position);
 }
 
 int fsync(int file) {
     FIND_REAL(fsync);
-    delay(SYNCS);
+    delay(file, SYNCS);
     return real(file);
 }
 
 int fdatasync(int file) {
     FIND_REAL(fdatasync);
-    delay(SYNCS);
+    delay(file, SYNCS);
     return real(file);
 }
