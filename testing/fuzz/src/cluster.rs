@@ -266,7 +266,9 @@ impl<'a> Cluster<'a> {
     fn turn_data(&mut self, broker: usize) {
         let mut outputs = Vec::new();
         self.brokers[broker].iter_mut().for_each(|it| it.data.poll(self.now, &mut outputs));
-        outputs.extend(self.brokers[broker].as_mut().and_then(|it| it.data.next_sync(self.now)).map(DataOutput::Disk));
+        outputs.extend(
+            self.brokers[broker].as_mut().and_then(|it| it.data.next_sync(self.now)).map(DataOutput::Disk),
+        );
         for output in outputs {
             match output {
                 DataOutput::ObjectStore(_) => unreachable!("no broker here has one"),

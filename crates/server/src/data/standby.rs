@@ -35,7 +35,10 @@ impl<T> Standby<T> {
 
     /// The standby takes over unless it is [picked up](Self::pick_up) within `patience`.
     pub fn put_down(&self, state: T, patience: Duration) {
-        let time = Itimerspec { it_interval: Timespec::default(), it_value: patience.try_into().expect("it is short") };
+        let time = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: patience.try_into().expect("it is short"),
+        };
         let mut place = self.place();
         *place = Place::PutDown(state);
         timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &time).expect("a timer can be set");
