@@ -29,7 +29,8 @@ name a task:
   cargo xtask package          build a static tarball and a Debian package, in target/dist
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
-                               (first `--tested` if the suite has passed, and `--share K/N` to divide them among N runs)
+                               (first `--tested` if the suite has passed, or `--compile` to do only that;
+                               then `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
@@ -127,14 +128,18 @@ fn capacity(arguments: &[String]) -> Result<ExitCode> {
     measure("lab/yardstick/capacity", &[&systems, arguments].concat())
 }
 
-/// Unless a run names another binary, its upgrade is from the last release.
+/// Unless a run names other binaries, its load is made by the working tree, and its upgrade is from the last release.
 fn target(arguments: &[String]) -> Result<ExitCode> {
+    let is_run = arguments.first().is_some_and(|verb| verb == "run");
+    let lacks = |flag| is_run && !arguments.iter().any(|it| it.starts_with(flag) || it == "--help");
     let mut arguments = arguments.to_vec();
-    if arguments.first().is_some_and(|verb| verb == "run")
-        && !arguments.iter().any(|it| it.starts_with("--old"))
-    {
+    if lacks("--bench") {
+        arguments.push(format!("--bench={}", root().join("target/release/shoal").display()));
+    }
+    if lacks("--old") {
         arguments.push(format!("--old={}", optimised_last_release()?));
     }
+    tools::install(&[tools::HAPROXY, tools::OPENSSL])?;
     measure("lab/target/target", &arguments)
 }
 

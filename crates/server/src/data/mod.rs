@@ -227,7 +227,14 @@ impl DataLoop {
     }
 
     fn handle_inputs(&mut self, now: Now) {
-        self.inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+        for input in self.inputs.drain(..) {
+            let change =
+                if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
+            self.plane.handle(now, input);
+            if let Some(index) = change {
+                tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
+            }
+        }
     }
 
     fn serve_and_rest(&mut self) -> Result<(), Error> {
