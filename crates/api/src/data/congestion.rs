@@ -36,8 +36,7 @@ impl Congestion {
 
     /// Returns the longest that work may gather from now on.
     pub fn review(&mut self, settings: &Settings) -> Duration {
-        let usual = std::env::var("BEAT")
-            .map_or(settings.longest_gathering, |it| Duration::from_micros(it.parse().unwrap()));
+        let usual = settings.longest_gathering;
         let step = if std::mem::take(&mut self.majority) > 0 { STEP } else { 1.0 / STEP };
         self.limit = self.limit.mul_f64(step).min(settings.longest_congested_gathering).max(usual);
         mark!("api: work may gather for longer, since writes queue anyway", if self.limit > usual);

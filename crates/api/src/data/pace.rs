@@ -64,9 +64,7 @@ impl Pace {
     pub fn between_trickles(&self, now: Moment) -> Duration {
         match self.wait(now) {
             Duration::ZERO => Duration::ZERO,
-            wait => MOST_BETWEEN_TRICKLES.min(
-                wait.max(self.between_turns) * if wait.as_micros() == 1000 { 6 } else { TURNS_A_TRICKLE },
-            ),
+            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
         }
     }
 

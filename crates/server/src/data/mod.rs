@@ -154,13 +154,7 @@ impl DataLoop {
         let mut this = Box::new(self);
         loop {
             match this.begin_turn() {
-                Some(sync)
-                    if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) && {
-                        static OFF: std::sync::LazyLock<bool> =
-                            std::sync::LazyLock::new(|| std::env::var("HAND_OVER").is_ok());
-                        !*OFF
-                    } =>
-                {
+                Some(sync) if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
                 sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),

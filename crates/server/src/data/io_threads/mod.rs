@@ -111,13 +111,7 @@ impl IoThreads {
 
 impl Threads<Connection> for IoThreads {
     fn place_of(&self, id: ConnectionId) -> Option<usize> {
-        let stays = self.demand.most == 1
-            && {
-                static OFF: std::sync::LazyLock<bool> =
-                    std::sync::LazyLock::new(|| std::env::var("KEEP_NONE").is_ok());
-                !*OFF
-            }
-            && id.0.is_multiple_of(STAYING_ON_TWO_CORES);
+        let stays = self.demand.most == 1 && id.0.is_multiple_of(STAYING_ON_TWO_CORES);
         (self.demand.threads > 0 && !stays).then(|| jump_hash(id.0, self.demand.threads))
     }
 
