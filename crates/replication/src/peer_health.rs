@@ -174,7 +174,8 @@ fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> 
     let (lateness, took) = match answered {
         Some(took) if harm.add(now, late_by) => (Lateness::Slow, took),
         _ if owed >= OVERDUE && is_to_blame(owed) => (Lateness::Overdue, owed),
-        _ if owed >= tolerated && owed / 2 >= longest => (Lateness::Paused, owed),
+        // Wherever a long pause would draw a reaction, the short ones that speak against that must be reported too.
+        _ if owed >= tolerated && (owed / 2).max(tolerated) >= longest => (Lateness::Paused, owed),
         _ => return None,
     };
     let finding = (lateness, lateness == Lateness::Paused && took >= long_pause(tolerated));
