@@ -96,7 +96,14 @@ impl Evidence {
     pub fn hear_peer(&mut self, now: Moment, from: BrokerId, timed: usize, word: LatePeer) {
         // Its clients would follow its partitions anywhere. A machine that is short of cores takes up to twice their time.
         if self.kept_busy.within(now, LATELY) < Some(word.lag.took / 2) {
-            self.heard.insert((word.lateness, from), (now, word.lag, timed));
+            let before = self.heard.insert((word.lateness, from), (now, word.lag, timed));
+            // Pauses may follow each other so closely that `paused` never runs out.
+            let is_another_pause = word.lateness == Lateness::Paused
+                && before.is_some_and(|(at, ..)| now - at > word.lag.took)
+                && self.paused.0.is_some_and(|(at, _)| now - at > word.lag.took);
+            if is_another_pause {
+                self.note_hiccup(now);
+            }
             if !self.unweighed.contains(&word.lateness) {
                 self.unweighed.push(word.lateness);
             }
@@ -119,8 +126,12 @@ impl Evidence {
             }
         }
         if self.paused.0.take_if(|(at, _)| now - *at >= FRESH).is_some() {
-            self.hiccup.note(now, self.late.within(now, LATELY).is_none().then_some(()));
+            self.note_hiccup(now);
         }
+    }
+
+    fn note_hiccup(&mut self, now: Moment) {
+        self.hiccup.note(now, self.late.within(now, LATELY).is_none().then_some(()));
     }
 
     /// The median of the peers' findings, if two agree, and a third of those that time the broker. The fault may be

@@ -211,7 +211,7 @@ impl<'a> Scan<'a> {
         Point { offset: self.offset, position: self.position, max_timestamp: i64::MAX }
     }
 
-    /// It stops before the first batch that ends later, without reading that.
+    /// It stops before the first batch that ends later.
     pub fn ending_by(self, until: Offset) -> Self {
         Self { until, ..self }
     }
@@ -255,6 +255,10 @@ impl<'a> Scan<'a> {
                 break;
             }
             if self.until < entry.end.min(self.segment.end) {
+                // The seal covers where a batch begins, and only its checksum covers where it ends.
+                if entry.base < self.until {
+                    self.body(entry, |_, _| Ok(None))?;
+                }
                 break;
             }
             let is_wanted = entry.end > self.from && entry.max_timestamp >= self.min_timestamp;

@@ -58,6 +58,21 @@ fn copies_that_are_all_damaged_in_different_records_repair_each_other() {
     }
 }
 
+/// `journal/bugs/a-damaged-count-ends-a-range.md`. The flip adds 256 to the last offset of the first batch.
+#[test]
+fn a_batch_that_seems_to_end_later_than_it_does_is_found_and_repaired() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        // With a peer to ask, it could be repaired before anybody looks.
+        sim.cut(&[B], &[A, C]);
+        flip(sim, B, 29);
+        await_finding(sim, &partition, B).await;
+        sim.heal();
+        sim.sleep(FOUND).await;
+        await_repairing(sim, &partition, &[A, B, C]).await;
+    });
+}
+
 #[test]
 fn reads_that_fail_for_a_moment_on_every_disk_cost_nothing() {
     for error in [EIO, EUCLEAN] {

@@ -172,7 +172,8 @@ fn a_write_that_b_lacks_because_its_disk_is_old_is_not_cut() {
         let (partition, mut producer) = stock_up(sim, &[A, B]).await;
         let old = sim.copy_disks(B);
         producer.record_bytes = 8000;
-        producer.enqueue(50).await;
+        // Records are of random sizes, and fifty may fit.
+        producer.enqueue(200).await;
         producer.flush().await;
         sim.cut_power(A);
         sim.restore(&old, &[Drive::Logs]);
@@ -181,7 +182,7 @@ fn a_write_that_b_lacks_because_its_disk_is_old_is_not_cut() {
         sim.sleep(FOR_GOOD).await;
         assert!(sim.lacks_room_to_vouch(&partition));
         sim.repair_disk(B, Drive::Logs);
-        expect_the_end_at(sim, &partition, WRITTEN + 50).await;
+        expect_the_end_at(sim, &partition, WRITTEN + 200).await;
     });
 }
 

@@ -21,7 +21,7 @@ async fn write_batches(sim: &Sim, partition: &TopicPartition, count: u32) {
 /// The controller's word comes too late. Seed 15000996 of 69e32b3.
 #[test]
 fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
-    for room in (600_000..680_000).step_by(20_000) {
+    for room in (550_000..630_000).step_by(20_000) {
         apart(async move |sim| {
             let (resident, moving) =
                 (sim.create_partition("r", &[C, B]).await, sim.create_partition("m", &[A, B]).await);
@@ -37,8 +37,8 @@ fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
             sim.expect(FAILOVER, "the move begins", || sim.log_of(C, &moving).is_some()).await;
             [A, C].into_iter().for_each(|broker| sim.delay_metadata(broker, secs(60)));
             sim.leave_room(C, room);
-            // A round of C's store measures the disk.
-            write_batches(sim, &resident, 1).await;
+            // This makes C measure its disk. A large batch would take a random part of the room.
+            sim.producer(&resident).await.write().await;
             sim.sleep(secs(3)).await;
             sim.repair(&[A], &[C]);
             sim.sleep(secs(10)).await;
