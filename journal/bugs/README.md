@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (310)
+## Fixed (312)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -68,17 +68,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [status-misjudges-damage](status-misjudges-damage.md), [unawaited-write-dropped](unawaited-write-dropped.md),
   [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
   [wiped-seeds-found-again](wiped-seeds-found-again.md).
-- **Crashes and hangs:** [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [batch-outlasts-link](batch-outlasts-link.md),
-  [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
-  [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
-  [consume-waits-for-ever](consume-waits-for-ever.md), [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md),
-  [costly-start](costly-start.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
-  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
-  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
-  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
-  [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
-  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md),
-  [full-reads](full-reads.md), [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
+- **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
+  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
+  [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
+  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
+  [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
+  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
+  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
+  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-waits-for-ever](drain-waits-for-ever.md),
+  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [follow-after-grow](follow-after-grow.md),
+  [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
+  [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [lone-successor-never-compacts](lone-successor-never-compacts.md), [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md),
@@ -109,17 +110,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
   [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
-  [franz-go-waits](franz-go-waits.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
-  [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
-  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md), [large-packets-lost](large-packets-lost.md),
-  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md),
-  [limping-leader](limping-leader.md), [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md),
-  [long-probation](long-probation.md), [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md),
-  [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
-  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [move-ends-below-minimum](move-ends-below-minimum.md),
-  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
+  [franz-go-waits](franz-go-waits.md), [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md),
+  [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md), [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md),
+  [hangs-up-without-controller](hangs-up-without-controller.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
+  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
+  [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
+  [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
+  [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
+  [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
+  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
+  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [never-catches-up](never-catches-up.md),
+  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md),
   [reassignment-undone](reassignment-undone.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
