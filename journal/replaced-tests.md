@@ -1000,6 +1000,8 @@ been restarted, even one of a broker that never answers. As it proposed, the pro
 Its excuse is tied to the client's own sign, so it is as strict towards the brokers, unless one of them stalls while such a handle lingers.
 The test no longer shows that one librdkafka producer survives its coordinator's crash, since it does not always.
 
+**The strict test is back,** since a broker [now ends that wait](bugs/librdkafka-hangs-after-a-blackout.md#what-a-broker-can-do). Its producer is a stock one again, without `metadata.recovery.strategy`, and never restarts itself.
+
 ## Before release 0.3.0
 
 An independent check gave these verdicts, by reading the differences.

@@ -36,6 +36,10 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    pub fn bytes(&self) -> u64 {
+        self.frame.size
+    }
+
     pub fn run(&mut self, disk: &dyn Disk) {
         match self.frame.payload.has_records {
             true => disk.for_writers(self.frame.size as usize, &mut || self.store(disk)),
