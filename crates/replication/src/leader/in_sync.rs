@@ -68,7 +68,8 @@ impl Leader {
             || self.writes.need_review()
             || log.committed() < log.end()
             || !awaits_only_the_controller
-                && (self.proposer.proposal.is_some() || self.followers.iter().any(|it| it.is_unsettled(log.end())));
+                && (self.proposer.proposal.is_some()
+                    || self.followers.iter().any(|it| it.is_unsettled(log.end())));
         if !self.watched && self.proposer.proposal.is_some() {
             cx.parked.push(self.id);
         }

@@ -21,7 +21,8 @@ impl Replicas {
             }
         }
         debug_assert!(image.index >= self.cx.image.index, "a run's metadata does not go back");
-        let (earlier, roles_before) = (std::mem::replace(&mut self.cx.image, image.clone()), self.roles.len());
+        let (earlier, roles_before) =
+            (std::mem::replace(&mut self.cx.image, image.clone()), self.roles.len());
         self.note_changes(delta);
         self.cx.tiering.handle_image();
         self.cx.store.set_version(image.version);
@@ -60,7 +61,10 @@ impl Replicas {
         self.strays.note_expected(&self.cx, with_election_history.chain(delta.partitions.iter().copied()));
         // Finding partners passes over every role, and most entries only change some leaders or ISRs.
         let keeps_its_replicas = |&id: &PartitionId| {
-            earlier.partition(id).zip(image.partition(id)).is_some_and(|(was, is)| was.brokers().eq(is.brokers()))
+            earlier
+                .partition(id)
+                .zip(image.partition(id))
+                .is_some_and(|(was, is)| was.brokers().eq(is.brokers()))
         };
         let has_same_partners = || {
             !delta.everything
