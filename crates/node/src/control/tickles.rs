@@ -26,9 +26,6 @@ const KEEP_FOR: Duration = Duration::from_secs(90);
 /// again for five seconds. So the fence gets a head start, which grows with the work of applying it.
 const HEAD_START: Duration = Duration::from_millis(10);
 const HEAD_START_PER_PARTITION: Duration = Duration::from_micros(2);
-/// The Java client asks for metadata when it loses a connection. If it loses a second before it has asked, it takes that for
-/// a failure and backs off for 100 ms. So a rack's addresses take turns, which are spread over this time.
-const TURNS_TAKE: Duration = Duration::from_millis(30);
 /// Routes take time to move, so tickles are repeated, with a pause that doubles. Linux replies to one in half a second.
 const FIRST_PAUSE: Duration = Duration::from_millis(600);
 const ROUNDS: u32 = 5;
@@ -159,8 +156,7 @@ impl Tickles {
 
 impl Kept {
     fn next_round(&mut self, now: Moment, image: &Image) -> Option<Step> {
-        let head_start = HEAD_START + HEAD_START_PER_PARTITION * image.partition_count() as u32;
-        let first = || now + head_start + turn_of(self.list.owner.0, image);
+        let first = || now + HEAD_START + HEAD_START_PER_PARTITION * image.partition_count() as u32;
         if self.rounds == ROUNDS || now < *self.next_round_at.get_or_insert_with(first) {
             return None;
         }
@@ -173,11 +169,6 @@ impl Kept {
         self.list.clients.rotate_left(share);
         Some(Step::Tickle(self.list.clone()))
     }
-}
-
-fn turn_of(owner: BrokerId, image: &Image) -> Duration {
-    let others = || image.brokers().filter(|it| !it.is_live() && it.id() != owner);
-    TURNS_TAKE * others().filter(|it| it.id() < owner).count() as u32 / (others().count() as u32 + 1)
 }
 
 /// The next two live brokers by id, each from a rack that is new if there is one.
