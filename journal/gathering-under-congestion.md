@@ -46,7 +46,7 @@ at 02ccf13. Its median was 10.7, 10.8 and 12.6 ms against 11.0 to 11.5. So it is
 ## Wrong guesses, and what is not known
 
 - We expected most of the fixed setting's saving in CPU, and got a sixth of it. The limit stops rising once the queues have shrunk.
-- At [full size](../docs/scale.md) it showed no gain: the quiet minute had a p99 of 142 ms with it and 124 ms without, a quarter of an hour later on a calmer network. Packets were
+- At [full size](scale-runs.md) it showed no gain: the quiet minute had a p99 of 142 ms with it and 124 ms without, a quarter of an hour later on a calmer network. Packets were
   the same, so it hardly acted. It did not save the one-record load either, whose load machines were the limit.
 - The quickest write is never forgotten. After a lasting change for the slower, or beside a topic with one copy, a broker gathers more than it need until it restarts. That costs
   a write up to about 13 ms, and only one that takes over 10 ms anyway.

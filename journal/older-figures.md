@@ -52,7 +52,7 @@ These were missed at `06c5daa`. The goals without such a comparison are in [the 
 | | Goal | Measured |
 |---|--:|--:|
 | `steady`: CPU a message, against `02ccf13` | 0.7 times | About the same, and up to 8% more through a fault |
-| [150 brokers with nothing wrong](../docs/scale.md#150-brokers-for-ten-minutes): the p99, against `02ccf13` | No worse | 42 against 26 ms, with 53% more CPU |
+| [150 brokers with nothing wrong](scale-runs.md#150-brokers-for-ten-minutes): the p99, against `02ccf13` | No worse | 42 against 26 ms, with 53% more CPU |
 | [Heavy producers](scheduler.md#three-runs-in-turn) of one-record batches near the capacity: the p99, against `02ccf13` | No worse | 58 to 95 against 36 to 73 ms |
 | The scheduler and the judgement of health | Less code than before | No less |
 

@@ -66,7 +66,7 @@ percentile. Thirty brokers also stalled in each. The short wait fenced no living
 
 That is about six hours of machine time, which cannot show how often a host freezes a guest to migrate it. Nor did one machine alone lose power in those runs.
 
-In [later runs](../docs/scale.md) one machine among 100 did lose power, and was fenced after 0.6 to 0.7 s. No living machine was fenced in some 12 minutes there, or in 12 on 30 machines.
+In [later runs](scale-runs.md) one machine among 100 did lose power, and was fenced after 0.6 to 0.7 s. No living machine was fenced in some 12 minutes there, or in 12 on 30 machines.
 Nor was one in [another 13 minutes](scale-runs.md#150-brokers-for-ten-minutes) on 30 machines of one core, of which one had 50 ms of delay and one lost 5% of its packets.
 
 ## Beside the long wait

@@ -1,6 +1,6 @@
 # Every run at scale, before the first release
 
-These were the manual's figures until release 0.2.0. [The manual](../docs/scale.md) keeps the last run of each kind.
+These were the manual's figures until release 0.2.0. [The manual](../docs/scale.md) has later runs.
 
 The target is 300 brokers, 40,000 partitions of three copies, 4,000 producers and 1.5 million messages a second.
 [sizing.md](../docs/sizing.md) turns these runs into rules, and [the journal](scale.md) has what stood in the way.

@@ -1,6 +1,6 @@
 # What stood in the way of 300 and 1,000 brokers
 
-The results are in [docs/scale.md](../docs/scale.md). One-machine figures in the first three sections are from a shared machine with a load
+The results are in [scale-runs](scale-runs.md). One-machine figures in the first three sections are from a shared machine with a load
 average of about 100, so trust the bytes more than the seconds.
 
 At 300 brokers and 40,000 partitions every coordination figure was met on the first try. The first run at 1,000 failed:

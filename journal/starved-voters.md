@@ -2,7 +2,7 @@
 
 At 1,000 brokers on one machine, brokers sometimes went without a controller for half a minute. We had put that down to the load average. `cargo xtask scale` now
 says for each phase who was elected when, how long the control threads' turns took, and where the cores went. That showed several causes, and the worst
-needed no load at all. The figures are in [docs/scale.md](../docs/scale.md).
+needed no load at all. The figures are in [scale-runs](scale-runs.md).
 
 ## A blank voter asked everyone but the one who would answer
 
