@@ -25,24 +25,26 @@ def show(port: int, text: str) -> None:
     threading.Thread(target=serve, daemon=True).start()
 
 
-def shown(host: str, port: int) -> str:
+def shown(host: str, port: int, name: str) -> str:
+    """Nothing, if the host is still ending a run of another name."""
     with socket.create_connection((host, port), timeout=2) as link, link.makefile() as stream:
-        return stream.read()
+        came, _, theirs = stream.read().partition(" ")
+    return came if theirs == name else ""
 
 
 class Meetings:
     """Every machine comes to each of them, in the same order."""
 
-    def __init__(self, hosts: Sequence[str]) -> None:
-        self.hosts, self.port = hosts, FIRST_PORT
+    def __init__(self, hosts: Sequence[str], name: str) -> None:
+        self.hosts, self.name, self.port = hosts, name, FIRST_PORT
 
     def meet(self, is_ready: bool = True) -> float | None:
         """When the last machine came, unless one stayed away or could not get ready."""
         self.port += 1
-        show(self.port, str(time.time() if is_ready else 0))
+        show(self.port, f"{time.time() if is_ready else 0} {self.name}")
         latest = 0.0
         for host in self.hosts:
-            if not (came := float(until(PATIENCE_S, partial(shown, host, self.port)) or 0)):
+            if not (came := float(until(PATIENCE_S, partial(shown, host, self.port, self.name)) or 0)):
                 print(f"{host} did not get ready", flush=True)
                 return None
             latest = max(latest, came)
