@@ -84,6 +84,12 @@ So the next large step is several deciders, and not another small saving.
 - The short allowance after a wait of 20 ms has no test, and fairness among tenants on an I/O thread has none either. `cargo xtask neighbours` was not run again.
 - An I/O thread that has no connections sleeps, and does not end.
 
+## In the simulator
+
+The simulator had a stand-in, which lent a socket for one turn. Both ends of a client's moves are now in `node/src/clients`, over a trait for the socket, and the simulator runs them. Its threads come and go with one request in fifty,
+and a quarter of their turns and reports are late. It checks that every answer leaves once and in order. A hundred seeds and every script found no fault in that code. The moves of links, the number of threads and
+[the standby](sync-in-the-turn.md) have only the server's tests.
+
 ## The figures before
 
 The p99 in ms of three runs of 5 s, on another machine, with loans.
