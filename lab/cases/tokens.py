@@ -189,7 +189,7 @@ def audit_log_names_who_did_what(cluster):
     for who, what in [
         ("nobody", 'is denied Write on Topic "t"'),
         ("admin", 'set the SCRAM-SHA-256 password of "good"'),
-        ("admin", 'principal: "User:good"'),
+        ("admin", 'allow "User:good" at host "*" Write on Topic "t"'),
         ("admin", 'configure topic "t" with "retention.ms"="5"'),
         ("admin", "(1) InvalidConfig"),
         ("admin", 'delete topic "t"'),

@@ -409,7 +409,7 @@ impl Settings {
         ConfigKey {
             name: "gather.max.us",
             kind: Long,
-            default: "1000",
+            default: "1500",
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
