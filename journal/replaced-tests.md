@@ -1011,7 +1011,7 @@ An independent check gave these verdicts, by reading the differences.
 | The three tests of `stock_clients` | On two shared cores, 168 clients waited for the processor, and one had not begun after 120 s. Under eight cores the libraries now take turns. | From eight cores on, as in CI, nothing changes. Below that each client has the same fault and limit, but **the brokers free a quarter as many at once.** It is a lighter load there, and says nothing of 168 clients on two cores. |
 | `rebuilds` | A power cut a second after a full disk brought the filler back, since its removal had not been synced. That disk then stayed full. The removal is now synced. | Changed by the independent check. As strict, says another reader: it only makes the fault's intended end durable. |
 | The audit's probe of old and new records | It tossed a coin between the first record and the newest. On a slow machine it once asked for the first ten times running, for 19 s, and `full_disks_serve_reads` blamed the broker. It now alternates. | Changed by the independent check. As strict, says another reader: the mix is the same, without its chance runs. As before, that check does not time reads of the first record. |
-| `consumers_change_only_their_address_and_miss_and_repeat_nothing` | Kafka itself once served only part of a transaction that it had been committing when the test killed it. Up to 20 payments that Kafka does not serve are no longer expected of the copy. | The test blamed Shoal for its source. As strict towards the mirror: the excuse comes from kcat at Kafka, without Shoal, and all that Kafka serves is still due, once. The cause is the author's account. |
+| `consumers_change_only_their_address_and_miss_and_repeat_nothing` | When the test killed Kafka as it ended a transaction, Kafka itself gave that the next one's outcome. The payments that are due are now those that Java reads at Kafka, within 20 of what the producer was told. | The test blamed Shoal for its source. As strict towards the mirror: Shoal has no part in the excuse, and just what Kafka serves is due, once. The cause is the author's account. |
 | The seeds' check of a promoted topic | It knew a producer's write by the batch's last bytes, and the broker had been told to compress. It now reads the record. | The test was wrong, and is as strict. |
 | The seeds' check of progress | A partition may wait for an absent replica if no log that is up has ever met a leader, and no client has seen a record there. | **Weaker** by that case, which the fifth promise demands: such logs cannot be told from old disks. The check of leaders allowed it already. |
 | The seeds' check of survivors | If all metadata goes back to before a move to other brokers altogether, uploaded records need no longer be served. There must be an alarm, and their object must be in the store. | **Weaker, and the test was not wrong.** It held the guide to its word, and [the guide was narrowed](bugs/trimmed-log-is-not-heard.md). The brief promises nothing once every voter has forgotten, except no silent loss, and that is still demanded. But `shoal losses read` cannot print those records, and the check looks only once that the object is there. |
