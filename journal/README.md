@@ -55,6 +55,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
 - [overlapping-sockets](overlapping-sockets.md): socket threads that nobody waits for, and why turns are short.
+- [sync-in-the-turn](sync-in-the-turn.md): a data thread that makes quick syncs itself, the standby that covers for it, and fetching ahead, which gained nothing alone.
 - [io-threads](io-threads.md): threads that own the sockets of a busy broker, the limits of one machine, and how far the goals were missed.
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
@@ -68,6 +69,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
+- [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
 - [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
@@ -145,4 +147,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
+- [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
