@@ -1027,6 +1027,8 @@ An independent check gave these verdicts, by reading the differences.
 | The simulator's clients | A stand-in lent a tenth of the sockets for a turn. [The I/O threads' own code](io-threads.md#in-the-simulator) takes its place, and answers are also checked as they leave. | Not yet checked |
 | `a_write_that_b_lacks_because_its_disk_is_old_is_not_cut` | It failed when its 50 records of random sizes came to 26 KB, and fitted the full disk. It writes 200, as its neighbour does. | Not yet checked |
 | `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | The write that makes the broker measure its disk took 50 to 128 KB of the room, by chance, and it failed when no batch fitted the rest. That write is now one small record, and each room is 50 KB less. | Not yet checked |
+| `librdkafka_bills_each_trip_once`, and four expected failures | Their bugs are mended. The loop has stock settings again and never restarts, and the others must now pass. | Stricter. The two stories that moved keep their faults and limits. |
+| The case `other-contents-pass-for-a-retry` | It once killed the leader 60 ms after a blackout's election, before that had vouched for its followers. The partition then waits, as the guarantees say. The kill now comes once the cluster is Healthy. | Changed by the independent check. NOT YET JUDGED |
 
 ## What we learnt
 

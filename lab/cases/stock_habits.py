@@ -141,7 +141,11 @@ def other_contents_pass_for_a_retry(cluster):
         for broker in (1, 2, 3):
             cluster.start(broker)
 
-    steps = [lambda: None, lambda: None, restart_all, lambda: cluster.end(cluster.leader("t"))]
+    def kill_leader():
+        assert cluster.healthy()  # Rebooted followers cannot succeed it until it has vouched for them.
+        cluster.end(cluster.leader("t"))
+
+    steps = [lambda: None, lambda: None, restart_all, kill_leader]
     for number, step in enumerate(steps):
         step()
         for age_s in (9, 0):
