@@ -53,7 +53,9 @@ Each was made once, on debug builds, at median load averages of 35 to 142. T is 
 
 The source of `c13ccf09` differs from that of the frozen `edeec641` only in its version number. The 26 cases ran on `edeec641`. A run of all cases on a release build of `c13ccf09` was stopped after 46, to spare the machine: 43 had held, and three had failed as expected.
 
-In the last audit the brokers' I/O threads worked in 1,164 seconds, counted for each broker. Of its 16,409 late or repeated requests, one write of the older flow was answered with UNKNOWN_SERVER_ERROR. It harmed nothing that the checks see, and its cause was not traced.
+In the last audit the brokers' I/O threads worked in 1,164 seconds, counted for each broker. Of its 16,409 late or repeated requests, one write of the older flow was answered with UNKNOWN_SERVER_ERROR. It harmed nothing that the checks see.
+A broker gives that error only for a batch that may be the retry of one which it can no longer compare, and that run had a flood of producers, which evicts others. The case `late-write-of-an-evicted-producer` gets the same answer
+in that way, and the record is stored once. That is [as promised](../docs/guarantees.md#2-offsets-are-dense-and-only-grow). That the audit's write met an eviction is inferred, since its record was not looked at again.
 
 ## Wrong guesses
 

@@ -84,3 +84,9 @@ A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 t
 Its loop once stood still for two minutes after all brokers were killed. That was no starved machine: six clusters that were killed over and over all came to it, in 6 of 10 blackouts. Its debug log ends with a successful
 AddOffsetsToTxn. It never asks for the group's coordinator or sends TxnOffsetCommit, and a broker handle that it has begun to retire logs "Handle is terminating" each millisecond with three references left.
 So it seems to keep the group's coordinator in a cache while it bootstraps again. With `metadata.recovery.strategy=none` it came through 100 blackouts of 100. [The cause and the fix](bugs/librdkafka-hangs-after-a-blackout.md) were found later.
+
+## The bounds, on real processes
+
+The case `transactions-past-their-bounds` holds four of [the limits](../docs/transactions.md#limits) on one broker: an id of 512 and 513 bytes, a time-out of 15 minutes and a millisecond more, 20,000 and 20,001 partitions,
+and 250,000 ids of 512 bytes. Over 200,000 of those were taken and the rest got POLICY_VIOLATION, after which an earlier producer still committed. It took over two minutes on a busy machine, so CI leaves it out.
+The bounds on unconfirmed ends and on aborted transactions have not been reached on real processes.

@@ -149,9 +149,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rare-seeds-stall](rare-seeds-stall.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (1)
 
-- **Crashes and hangs:** [librdkafka-deadlock](librdkafka-deadlock.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -167,13 +166,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [other-clients-wait](other-clients-wait.md).
 
-## Limits that no broker can lift (14)
+## Limits that no broker can lift (15)
 
 - **Lost data:** [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [lone-voter-forks](lone-voter-forks.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
-- **Crashes and hangs:** [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md).
+- **Crashes and hangs:** [librdkafka-deadlock](librdkafka-deadlock.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md).
 - **Security holes:** [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md), [sometimes-in-time](sometimes-in-time.md),
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).

@@ -1,10 +1,8 @@
 # librdkafka-deadlock
 
-**Status:** open, tried. **Kind:** C.
+**Status:** limit. **Kind:** C.
 
 **What is left:** A librdkafka consumer can deadlock when a fenced broker leaves Metadata while the consumer is asking it where an epoch ended. Watch for a consumer that sends no statistics, and restart it. The case `librdkafka-deadlock` is expected to fail.
-
-**Met:** in one fault.
 
 **Found by:** the audit, before the survey of `a6a1108` listed it.
 
@@ -14,3 +12,16 @@ threads for 2 ms wherever it takes a read lock. Their stacks were those of librd
 **Tried.** The client retires a broker's thread only when Metadata no longer lists that broker, so we went on listing fenced brokers. Then no consumer deadlocked, but only 2 of the 20 had read
 anything 15 s after the broker's death, where every consumer that escapes the deadlock has now. Presumably it is the retiring that fails the question to the dead broker, and without it the partition waits for the
 client's own time-out. That trades a rare hang for a common one, and was not kept. To list a fenced broker only for a while would have the same wait.
+
+## Why this is a limit
+
+| Broker | Client | Deadlocked, of 20 |
+|---|---|--:|
+| Kafka 4.4.0, in the case `librdkafka-deadlocks-on-kafka-too` | 2.16.0, as in confluent-kafka 2.16.2 | 13 |
+| Shoal | 2.16.0, built from its source | 14 |
+| Shoal | The same, with commit `f12bcb741` of its pull request 5714, which was not merged yet | 0 |
+
+Each is one run. That commit changes only the order in which two of the client's threads take two locks.
+
+The dead leader says nothing, so all that another broker decides is whether its Metadata lists that one. If it does, the question waits for the client's time-out. If it does not, the client retires the handle before it reads the new leaders
+in the same answer, and the race is on. Listing it in one answer and not in the next would help only a client that got both for all its topics, and a Metadata request does not say what its client has been told by others.

@@ -3,6 +3,8 @@
 import struct
 import threading
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from doors import PASSWORD, do, locked
@@ -406,3 +408,60 @@ def operator_ends_a_transaction(cluster):
     told = [writer.call(22, 0, string(name) + pack("i", timeout)).take("4xh") for name, timeout in asked]
     due = [0, INVALID_REQUEST, INVALID_TRANSACTION_TIMEOUT]
     return told != due and f"at the limits it is told {told}" or unless_read(cluster, "t", ["behind"])
+
+
+@case
+def late_write_of_an_evicted_producer(cluster):
+    """A write of the old flow comes again after a flood. It is refused as any evicted producer's retry is, and not stored."""
+    cluster.grow(1), cluster.create("t")
+    assert cluster.cli("settings set producer.state.max.bytes=1048576").returncode == 0
+    writer = ByHand("a")
+    assert writer.add() == writer.write(b"once") == writer.end(True) == 0
+
+    def flood(number):
+        records = batch_of([(None, b"flood")], producer=(10**9 + number, 0, 0))
+        return frame(0, 3, pack("hhi", -1, -1, 30_000) + about("t", blob(records)))
+
+    in_bulk(map(flood, range(20_000 * FAULT)))
+    writer.sequence = 0
+    told = writer.add(), writer.write(b"once"), writer.end(True)
+    stored = cluster.read("t").count("once")
+    return (told, stored) != ((0, -FAULT, 0), 1) and f"it is told {told}, and stored {stored} times"
+
+
+def in_bulk(frames):
+    """Sends them to broker 1 without waiting, and gives the answers."""
+    frames = list(frames)
+    with connect(1, timeout=60) as link, link.makefile("rb") as answers:
+        threading.Thread(target=link.sendall, args=[b"".join(frames)]).start()
+        return [answers.read(int.from_bytes(answers.read(4))) for _ in frames]
+
+
+@case
+def transactions_past_their_bounds(cluster):
+    """docs/transactions.md, Limits: too long an id or time-out, too many partitions, and too many ids."""
+    cluster.grow(1), cluster.create("t"), cluster.create("wide", "--partitions 20001")
+    writer = ByHand("a")
+
+    def init(name, timeout_ms=60_000):
+        return frame(22, 0, string(name) + pack("i", timeout_ms))
+
+    def errors(frames):
+        return [struct.unpack_from(">8xh", answer)[0] for answer in in_bulk(frames)]
+
+    def add(count):
+        named = pack("i", 1) + string("wide") + pack(f"i{count}i", count, *range(count))
+        reply = writer.call(24, 0, string("a") + pack("qh", *writer.producer) + named)
+        return reply.take("i") or reply.partition("h")
+
+    told = [*errors([init("x" * 512), init("x" * 513), init("b", 900_000), init("b", 900_001)]), add(20_001)]
+    if told != [0, 42, 0, 50, 44] or add(20_000) or writer.end(False):
+        return f"at and past the bounds it is told {told}"
+    assert until(30, lambda: writer.add() == 0) and writer.end(False) == 0
+    with ThreadPoolExecutor(100) as pool:
+        parts = pool.map(lambda part: errors(init(f"{part:256}{n:256}") for n in range(2500)), range(100))
+        counts = Counter(error for part in parts for error in part)
+    if set(counts) != {0, 44} or counts[0] < 200_000:
+        return f"250,000 long ids are told {counts}"
+    told = writer.add(), writer.write(b"kept"), writer.end(True)
+    return any(told) and f"an earlier producer is told {told}" or unless_read(cluster, "t", ["kept"])
