@@ -6,13 +6,14 @@ import subprocess
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import cycle, islice
 from queue import SimpleQueue
 from subprocess import PIPE, STDOUT
 from typing import TextIO
 
 import probe
 import systems
-from broker_machine import is_upgraded
+from broker_machine import FIRST_PROXY_PORT, is_upgraded
 from load import LoadMachine, flags
 from networks import start_proxy
 from plan import RACKS
@@ -20,6 +21,7 @@ from shoal_rig.shell import run, until
 from timetable import Table, Timetable
 
 BENCH_THREADS = 3
+HANDSHAKES_AT_ONCE = 32
 # What the check keeps of each record, with room for its arrays to grow.
 HEAP_BYTES_A_RECORD = 64
 # The collector needs room for a few seconds of garbage.
@@ -40,7 +42,9 @@ class ZonedLoadMachine(LoadMachine):
             stack.callback(self.plan.fix, is_ready=False)
             if self.args.addresses == "proxy":
                 addresses = [self.plan.addresses[host] for host in self.args.brokers]
-                proxy = stack.enter_context(start_proxy(addresses, self.plan.certificate, self.args.out))
+                proxy = stack.enter_context(
+                    start_proxy(addresses, self.plan.certificate, self.args.out, first_port=FIRST_PROXY_PORT)
+                )
                 stack.callback(proxy.terminate)
             if self.share == 0 and self.plan.is_shoal and "upgrade" in self.plan.scenario["periods"]:
                 stack.callback(stack.enter_context(ThreadPoolExecutor()).submit(self.raise_version).result)
@@ -125,5 +129,6 @@ class ZonedLoadMachine(LoadMachine):
             + stream["topics"] * scenario["readers"] * min(stream["partitions"], len(hosts) // RACKS)
             for stream in scenario["streams"]
         )
-        for turn in range((scenario["connections"] - needed) // len(self.args.loads)):
-            self.idle.append(probe.idle_connection(hosts[turn % len(hosts)]))
+        count = max(scenario["connections"] - needed, 0) // len(self.args.loads)
+        with ThreadPoolExecutor(HANDSHAKES_AT_ONCE) as pool:
+            self.idle += pool.map(probe.idle_connection, islice(cycle(hosts), count))

@@ -1,11 +1,11 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads the links, serves the clients that the scheduler picks, polls the data plane once, and
+//! A turn reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
-//! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides.
+//! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides. One with time to spare waits for a quick
+//! sync itself, while a [`Standby`] covers for it.
 
 mod bulk;
-mod client;
 mod clients;
 mod connection;
 mod disk;
@@ -13,14 +13,18 @@ mod io_threads;
 mod links;
 mod object_store;
 mod parse_pool;
+mod standby;
 #[cfg(test)]
 mod tests;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
+use std::{mem, thread};
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
+use shoal_node::storage::Job;
 use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load};
 
 use self::bulk::BulkConnections;
@@ -32,6 +36,7 @@ pub use self::io_threads::Reports;
 use self::links::Links;
 use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
+use self::standby::Standby;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::listeners::Terms;
@@ -41,6 +46,14 @@ use crate::net::{Listener, Port, Scratch};
 use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, clock};
+
+/// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those. It
+/// is less than the clients' part of a turn, so one that is behind with them never waits.
+const SHORT_TURN: Duration = Duration::from_micros(900);
+/// About so many turns make that average.
+const RECENT_TURNS: u32 = 8;
+/// The longest that a disk can hold up clients and links.
+const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
 
 pub struct DataLoop {
     plane: DataPlane,
@@ -67,6 +80,14 @@ pub struct DataLoop {
     scratch: Scratch,
     io_threads: IoThreads,
     stop_by: Option<Moment>,
+    /// Of the next turn.
+    deadline: Option<Moment>,
+    turn_began: Moment,
+    mean_turn: Duration,
+    /// These are empty between turns.
+    mail: Vec<DataMail>,
+    inputs: Vec<DataInput>,
+    outputs: Vec<DataOutput>,
 }
 
 impl DataLoop {
@@ -100,6 +121,12 @@ impl DataLoop {
             links: Links::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
+            deadline: Some(Moment::START),
+            turn_began: Moment::START,
+            mean_turn: Duration::ZERO,
+            mail: Vec::new(),
+            inputs: Vec::new(),
+            outputs: Vec::new(),
         }
     }
 
@@ -119,51 +146,125 @@ impl DataLoop {
         Self { needs_open_cluster, ..self }
     }
 
-    pub fn run(mut self) -> Result<(), Error> {
+    pub fn run(self) -> Result<(), Error> {
+        let standby = Arc::new(Standby::new().map_err(Error::System)?);
+        let (other, theirs) = (thread::Builder::new().name("standby".into()), Arc::clone(&standby));
+        other.spawn(move || Self::stand_by(&theirs)).map_err(Error::System)?;
         crate::recycling::begin_on_this_thread();
-        let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        let mut deadline = Some(Moment::START);
+        let mut this = Box::new(self);
         loop {
-            self.reactor.wait(deadline, &mut mail);
-            self.note_events();
-            mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
-            let began = clock::moment();
-            self.io_threads.review(began, self.clients.scheduler.backlog());
-            self.links.read(&mut self.scratch, &mut inputs);
-
-            let now = clock::now();
-            inputs.drain(..).for_each(|input| self.handle(now, input));
-            self.serve_clients(now);
-            self.plane.set_shedding(self.clients.scheduler.is_shedding());
-            self.poll(now, &mut outputs);
-            self.clients.scheduler.set_pressure(self.plane.pressure());
-
-            outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
-            self.flush(now.at);
-            if let Some(until) = self.stop_by {
-                self.wind_down(until);
-                return Ok(());
+            match this.begin_turn() {
+                Some(sync) if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
+                    this = this.wait_for(sync, &standby);
+                }
+                sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
             }
-            let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-            let undone = earliest([
-                self.links.here.deadline(),
-                self.clients.flush_deadline(),
-                self.clients.scheduler.deadline(),
-            ]);
-            deadline = earliest([self.plane.deadline(), undone, accepting]);
-            if undone.is_none_or(|due| due > now.at) {
-                self.rest_until(began + self.plane.pace(now.at));
+            if let ControlFlow::Break(outcome) = this.finish_turn() {
+                return outcome;
             }
         }
     }
 
-    fn handle(&mut self, now: Now, input: DataInput) {
-        let change =
-            if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
-        self.plane.handle(now, input);
-        if let Some(index) = change {
-            tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
+    fn stand_by(standby: &Standby<Box<Self>>) {
+        loop {
+            let mut this = standby.take_over();
+            this.io_threads.take_over();
+            this.deadline = Some(Moment::START);
+            while !standby.is_wanted_back() {
+                this.begin_turn().into_iter().for_each(|sync| this.disk.run(sync));
+                if let ControlFlow::Break(outcome) = this.finish_turn() {
+                    return this.control.send(ControlMail::DataEnded(outcome));
+                }
+            }
+            standby.give_back(this);
         }
+    }
+
+    /// Returns the turn's sync, if it has one.
+    fn begin_turn(&mut self) -> Option<Job> {
+        self.reactor.wait(self.deadline, &mut self.mail);
+        self.turn_began = clock::moment();
+        self.take_in();
+        self.io_threads.review(self.turn_began, self.clients.scheduler.backlog());
+        self.plane.next_sync(clock::now())
+    }
+
+    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+        let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
+        standby.put_down(self, PATIENCE_WITH_A_SYNC);
+        let done = DataMail::Input(DataInput::Disk(sync()));
+        let (mut this, was_taken) = standby.pick_up(|| mailbox.send(done));
+        if was_taken {
+            this.io_threads.take_over();
+        }
+        this.reactor.wait(Some(Moment::START), &mut this.mail);
+        this.take_in();
+        this
+    }
+
+    fn finish_turn(&mut self) -> ControlFlow<Result<(), Error>> {
+        let outcome = self.serve_and_rest();
+        match self.stop_by {
+            None if outcome.is_ok() => return ControlFlow::Continue(()),
+            Some(until) if outcome.is_ok() => self.wind_down(until),
+            _ => {}
+        }
+        ControlFlow::Break(outcome)
+    }
+
+    /// All that the last wait found, but for the clients' requests.
+    fn take_in(&mut self) {
+        self.note_events();
+        self.open_mail();
+        self.links.read(&mut self.scratch, &mut self.inputs);
+        self.handle_inputs(clock::now());
+    }
+
+    fn open_mail(&mut self) {
+        let (mut mail, mut inputs) = (mem::take(&mut self.mail), mem::take(&mut self.inputs));
+        mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
+        (self.mail, self.inputs) = (mail, inputs);
+    }
+
+    fn handle_inputs(&mut self, now: Now) {
+        for input in self.inputs.drain(..) {
+            let change =
+                if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
+            self.plane.handle(now, input);
+            if let Some(index) = change {
+                tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
+            }
+        }
+    }
+
+    fn serve_and_rest(&mut self) -> Result<(), Error> {
+        let now = clock::now();
+        self.serve_clients(now);
+        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
+        self.open_mail();
+        self.handle_inputs(now);
+
+        let mut outputs = mem::take(&mut self.outputs);
+        self.plane.set_shedding(self.clients.scheduler.is_shedding());
+        self.poll(now, &mut outputs);
+        self.clients.scheduler.set_pressure(self.plane.pressure());
+        outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
+        self.outputs = outputs;
+        self.flush(now.at);
+        self.mean_turn = (self.mean_turn * (RECENT_TURNS - 1) + (clock::moment() - now.at)) / RECENT_TURNS;
+
+        let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
+        let undone = earliest([
+            self.links.here.deadline(),
+            self.clients.flush_deadline(),
+            self.clients.scheduler.deadline(),
+        ]);
+        let syncing = self.plane.wants_sync().then_some(Moment::START);
+        self.deadline = earliest([self.plane.deadline(), undone, accepting, syncing]);
+        if self.stop_by.is_none() && undone.is_none_or(|due| due > now.at) {
+            self.rest_until(self.turn_began + self.plane.pace(now.at));
+        }
+        Ok(())
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
@@ -194,7 +295,7 @@ impl DataLoop {
         self.clients.scheduler.expect(clients.map(|(_, id, _)| ConnectionId(id)));
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
+                Source::Client => self.clients.note(now, ConnectionId(id), |it| it.note(event.into())),
                 Source::Channel => self.links.here.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(|(listener, _)| listener.note()),
                 _ => {}
@@ -226,13 +327,7 @@ impl DataLoop {
             DataMail::Reports(mut reports) => {
                 let registry = self.reactor.registry();
                 self.links.handle_reports(registry, &mut reports, inputs);
-                self.clients.handle_reports(
-                    clock::moment(),
-                    registry,
-                    *reports,
-                    &self.plane,
-                    &mut self.io_threads,
-                );
+                self.clients.handle_reports(clock::moment(), registry, reports.clients, &mut self.io_threads);
             }
             DataMail::Stop { until } => self.stop_by = Some(until),
         }
@@ -298,7 +393,7 @@ impl DataLoop {
         if let Some((port, terms)) = self.floating_port.take_if(|(port, _)| port.is_open()) {
             self.listen_on(port, terms, "--floating-ip")?;
         }
-        std::mem::take(&mut self.ports)
+        mem::take(&mut self.ports)
             .into_iter()
             .try_for_each(|(port, terms)| self.listen_on(port, terms, terms.flag()))
     }
@@ -346,7 +441,7 @@ impl DataLoop {
         let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
         self.links.here.flush();
-        self.clients.flush(now);
+        self.clients.flush(now, clock::moment);
     }
 
     fn wind_down(&mut self, until: Moment) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Offset, earliest, marks};
+use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
 use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput, FromData};
 
 use super::agenda::Alarm;
@@ -190,17 +190,18 @@ impl World {
         let Some(process) = self.process_mut(broker) else { return };
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
+        self.start_sync(broker, now);
         let (spent, has_served) = self.serve_clients(broker, now);
         let busy_until = self.now + spent;
         let Some(process) = self.process_mut(broker) else { return };
         process.data_thread.asleep_until = busy_until;
-        process.data.set_shedding(process.clients.scheduler.is_shedding());
+        process.data.set_shedding(process.clients.all.scheduler.is_shedding());
         let pieces_loaded = marks::times_reached(LOADS_A_PIECE);
         process.data.poll(now, &mut outputs);
         let only_loaded = !had_input && marks::times_reached(LOADS_A_PIECE) > pieces_loaded;
         let had_work = process.counts_as_loading(only_loaded) || had_input;
         let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
-        process.clients.scheduler.set_pressure(process.data.pressure());
+        process.clients.all.scheduler.set_pressure(process.data.pressure());
 
         for output in outputs {
             match output {
@@ -235,7 +236,7 @@ impl World {
                         }
                         (FromData::HealthCheck(_, load), Some(process)) => {
                             check_debts(broker, load);
-                            process.clients.scheduler.report(load)
+                            process.clients.all.scheduler.report(load)
                         }
                         _ => {}
                     }
@@ -243,13 +244,26 @@ impl World {
                 }
             }
         }
+        self.flush_clients(broker);
+        // The server would take a turn at once for this, and do nothing else in it.
+        if pace.is_zero() {
+            self.start_sync(broker, now);
+        }
+        let syncing = self.process(broker).filter(|it| it.data.wants_sync()).map(|_| Moment::START);
         let clients = self.process(broker).map(|process| &process.clients);
-        let (unserved, deadline) =
-            clients.map_or((None, None), |it| (it.scheduler.deadline(), earliest([deadline, it.deadline()])));
+        let (unserved, deadline) = clients.map_or((None, None), |it| {
+            (it.all.scheduler.deadline(), earliest([deadline, syncing, it.deadline()]))
+        });
         if unserved.is_none_or(|due| due > now.at) {
             self.let_work_gather(broker, now.at, pace);
         }
         self.sleep_until(broker, Plane::Data, deadline, had_work || has_served);
+    }
+
+    fn start_sync(&mut self, broker: BrokerId, now: Now) {
+        if let Some(sync) = self.process_mut(broker).and_then(|process| process.data.next_sync(now)) {
+            self.submit_job(broker, Work::Logs(sync));
+        }
     }
 
     /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.
