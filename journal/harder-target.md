@@ -37,3 +37,43 @@ that is a sixth of all writes, and a sixtieth of the whole target's.
 
 The smallest cluster that answers it has 24 brokers of 4 cores. Twelve of 8 would each write up to 250 MB a second, and such a machine's disk took 277. The load gets 36 machines, since each machine's packets pass through one thread, which
 [saturated at 74,000 a second](scale.md). Addresses cannot float there, so each load machine runs the proxy.
+
+## The runs on separate machines
+
+24 machines of 4 cores ran brokers, and 36 of 5 the load. Rows were 15 or 20 s long, and nothing failed in them. No write failed in any run that began, and the check found nothing.
+
+| Run | Median, p99 | What it showed |
+|---|--:|---|
+| 1/10 | | It never began. The proxy's ports, from 19000, lay among these machines' ephemeral ones, and five proxies of 36 could not bind. |
+| 1/10 | | Nor did this: the mend gave the new port to HAProxy, and not to the script that writes its file. It had not been tried first. |
+| 1/10 | 15.5 s, 44 s | Overloaded, with 214,000 connections. |
+| 1/40 | 80 ms, 8.9 s | Hosts took up to 67% of a machine's cores. Light producers had a p99 of 0.3 s. The heavy ones were still working off their warm-up. |
+| 1/20 | 273 ms, 17 s | Void: its load had joined the brokers of the run before. Machines now meet only under the same name. |
+| 1/10, with fewer look-ups | 11.1 s, 36.5 s | 126,000 connections, and 35 µs a record in place of 44. Its build was also a little newer, and its warm-up longer. |
+| 1/10, tuned Kafka | 50.7 s, 91 s | |
+
+**The load made a storm of handshakes.** `shoal bench` began a look-up of metadata every 50 ms, each on a new connection while the last was unanswered. With a time-out of 30 s and slow brokers, TLS handshakes took half a core of each
+broker. A look-up now waits a twentieth of the time-out for the one before. We first blamed it for all 150,000 connections beyond the target's. But 24 brokers give every client up to 24, since a reader also keeps one to each leader, and that alone is 110,000.
+
+**The proxy adds to an overload, which is not mended.** 36 proxies ask 4,300 times a second for verdicts. We guessed that each question had a handshake of its own, since checks speak HTTP/1.0. That was wrong: with HTTP/1.1 a proxy opened 72
+connections in 5 s, against 75, which are only the checks' own to itself. Yet at the tenth a broker's HTTP thread had 17% of its CPU, half of it in the arithmetic of handshakes. We take it that the time-outs of 100 and 200 ms close connections once round trips are that long.
+Checks also failed outright, so that proxies marked a healthy broker down 102 times, 68 of them with clients on it. Longer time-outs would slow every verdict that first goes to a dead broker. We tried no alternative.
+
+**Where the cores went at the tenth.** A broker took 1.3 to 1.7 cores, and its data thread under half of one. The tunnel and the virtual machine's own transport took about as much again. The median round trip between the farthest zones rose from 3 to 15 ms.
+A write makes three, and a stock producer of `bulk` or `hot` cannot keep its rate once a write takes about 80 ms. From there its queue only grows, which is why waits jump from tens of milliseconds to tens of seconds with no machine quite full.
+Brokers also refused some writes for their disks' backlog in the first of those runs. So the run shows the machines' limit, and not Shoal's.
+
+We then kept the 12 brokers' and 12 load machines from which hosts had taken least, and ran every row at an eightieth. The choice did not last: one of them lost 62% of its cores in the next run. In the first such run a load machine disappeared, with its
+share's results and the watch on the leaders, so it was run once more. Both are published.
+
+**Seen and not followed up.** When that first run's writes had ended, balancing took the last reading for load, and moved about 150 copies in the next 80 s.
+
+## What the bounds leave
+
+A stock producer lingers for 5 ms. Its request crosses zones, which takes up to 3 ms, and so does each of [two rounds](one-round.md). That is 14 ms before any sync or turn of a broker, and the calm bound is 15. So by arithmetic Shoal cannot hold
+that p99 with a stock linger on any machines. We have not measured it with a shorter one: `--change streams.linger_ms=1` would.
+
+## The test
+
+`harder-target` in CI runs an upgrade, a replay, a replacement and a zone's loss at 1/20,000. It passed 12 runs of 12, four at a time, in about 55 s each on a busy machine. We have seen it fail for a missing share and for an upgrade that did not finish.
+We planted no bug for the Java load's new checks, of aborted records and of each reader's order.
