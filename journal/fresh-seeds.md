@@ -175,6 +175,10 @@ At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all othe
 | 160006705 | `757a416d` | [Leftovers hid an object](bugs/leftovers-hide-an-object.md). So they did in 160013878 at `7bc5671c`, which passes with the fix. |
 | 160028644 | `2daa71c8` | [A voter that was heard, and heard nothing](bugs/rare-seeds-stall.md#a-voter-that-is-heard-and-hears-nothing), kept the others from electing. |
 | 160029478 | `2daa71c8` | Uploaded records were not served after all metadata went back to before a move. That is a limit, but [a bug lay beside it](bugs/trimmed-log-is-not-heard.md). |
+| 160035898, 160039558 | `688ca420` | The same history as 160029478. |
+| 160055857 | `8960b1b6` | That history again, but [with no alarm](bugs/trimmed-log-is-not-heard.md#two-more-from-seeds-that-only-have-disasters). |
+| 160055053 | `8960b1b6` | [An object that stood in for a missing one expired early](bugs/stand-in-expires-early.md). |
+| 160049626 | `8960b1b6` | [A mirrored gap outdated two copies](bugs/mirrored-gap-outdates-a-copy.md). |
 | 160017986, 160030646 | `2daa71c8` | A fault of the check. It knew a write to a promoted topic by the batch's last bytes, and the cluster had been told to compress. It now reads the record. |
 | 160020373 | `2daa71c8` | A fault of the check. A topic's creation committed only after a blackout, and one of its three brokers was said to be gone. Two logs without a stamp look like disks from before the topic, so they wait for it or for an override. The check of leaders allowed for that, and the check of progress now does, if no client has seen a record there. |
 
@@ -233,3 +237,9 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `8db26442` | 150030000..150032000 | Sixteen, all for the first form of that loss's fix, which changed a registration. |
 | `455f61b6`, which has every fix above | 150040000..150047000 | None. The aim of 100,000 is not met. |
 | `2e6e3dc2`, the code of release 0.2.0 | 150047000..150140200 | **[Four](bugs/a-seed-outvotes-a-survivor.md), one of them a loss in an override.** All are mended since. With the row above that makes 100,200 seeds, and the aim is not met. |
+| `757a416d`, with transactions, tiers and the mirror | 160002000..160009000 | One. It and those of the next rows are [explained above](#with-transactions-tiers-and-the-mirror). |
+| `7bc5671c` | 160009000..160014000 | One |
+| `2daa71c8` | 160014000..160033000 | Five |
+| `688ca420` | 160033000..160040000 | Two |
+| `8960b1b6` | 160040000..160059000 | Three |
+| `bf3f8f31`, `1519f237` and `ada81a9d` | 160059000..160069000 | None |
