@@ -22,6 +22,9 @@ Such seeds are few, so we ran a simulator that skips the storm, and always has a
 
 **A wholly trimmed log was dropped without an alarm.** It was the history above, but the unknown replicas had no local record left. A log counted as lost only what it still held. It now leaves an empty file, which raises the alarm,
 if its leader is known to lack records that it has trimmed. The script is `tiers::a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm`.
+Its first form raised false alarms, in seeds 180000589 and 180006613 at `85e01652`. A full follower deletes as far as its leader before it is compared, and a stale tail then looks trimmed. We first guessed at floors, and two scripts for that passed without the fix.
+A replica on record is now spared the alarm if the uploads on record explain its start (`tiers::a_deposed_leader_whose_uncommitted_tail_is_trimmed_raises_no_alarm`).
+So there is still no alarm if every such broker is made a replica again, and stays away until the new history has been uploaded past its log.
 
 **An object that was found again cost the records behind it.** The leader took it up only as far as its local start, but recorded the reign of the object's last record for that offset. It then saw another reign there in its own log,
 took itself for reverted, and exited. Its successors set 32 committed records aside for the same reason. The reign now comes from the log. The model keeps no reign in its tier, so it could not show this.

@@ -48,10 +48,16 @@ fn is_loss(cx: &Context, id: PartitionId, Parting { earliest, latest }: Parting)
 
 /// Whether the leader is known to lack records that this log has trimmed, and that are now only in the object store.
 fn lacks_uploads(cx: &Context, id: PartitionId, parting: Parting) -> bool {
-    let (log, deleted_before) = (cx.log(id), cx.image.tiers.get(id).unwrap_or_default().start);
+    let (log, tier) = (cx.log(id), cx.image.tiers.get(id).unwrap_or_default());
+    // A full follower deletes as far as its leader, uncommitted tail and all, before it is compared.
+    let is_known = cx.image.partition(id).is_some_and(|it| it.replica(cx.me.id).is_some())
+        || cx.image.strays(id).any(|(holder, _)| holder == cx.me.id);
+    let floors = cx.image.topic(id.topic).into_iter().flat_map(|it| it.floors_of(id.index));
+    let is_explained = is_known && log.start() <= floors.map(|it| it.offset).fold(tier.end, Offset::max);
     cx.image.is_tiered(id.topic)
         && log.last_epoch().is_some()
-        && parting.latest.max(deleted_before) < log.start()
+        && parting.latest.max(tier.start) < log.start()
+        && !is_explained
 }
 
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are

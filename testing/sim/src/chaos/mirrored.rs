@@ -278,7 +278,6 @@ impl Story {
         if sim.world().checks.may_have_lost {
             return;
         }
-        let state = sim.state_of(partition).expect("it exists");
         let mut served: Vec<Batch> = Vec::new();
         while let Some(next) =
             Some(served.last().map_or(0, |it| it.header().end_offset())).filter(|&it| it < end)
@@ -288,6 +287,9 @@ impl Story {
                 Err(_) => route.failed(None),
             }
         }
+        let state = || sim.state_of(partition).expect("it exists");
+        sim.expect(TIME_TO_REPAIR, "a move that has just begun ends", || !state().is_moving()).await;
+        let state = state();
         // Damage is found by reading, and a follower's old records may not have been read yet.
         let is_sound = |it: &_| !sim.world().machine(*it).device(Drive::Logs).rotten;
         let stored = state

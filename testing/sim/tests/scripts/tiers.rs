@@ -192,6 +192,25 @@ fn a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm() {
     });
 }
 
+/// Seed 180000589 of 85e01652.
+#[test]
+fn a_deposed_leader_whose_uncommitted_tail_is_trimmed_raises_no_alarm() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        producer.write().await;
+        sim.cut(&[A], &[B, C]);
+        assert!(producer.try_write_at(A).await.is_err());
+        assert_eq!(producer.write().await, 2);
+        sim.expect(FOR_GOOD, "B trims", || sim.log_of(B, &partition).unwrap().start == 3).await;
+        sim.leave_room(A, 0);
+        sim.sleep(secs(3)).await;
+        sim.repair(&[A], &[B, C]);
+        sim.expect(FOR_GOOD, "A trims", || sim.log_of(A, &partition).unwrap().start > 0).await;
+        sim.grow_disks();
+        await_trimming(sim, &partition, 3).await;
+    });
+}
+
 /// The disks let go only of the older half of an object, and another leader has written the newer.
 #[test]
 fn an_object_that_is_found_again_in_part_costs_no_local_record() {
