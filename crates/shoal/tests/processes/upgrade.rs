@@ -26,6 +26,11 @@ fn so_does_one_of_release_0_2_0() {
     is_read_as_before("format-9");
 }
 
+#[test]
+fn so_does_one_of_release_0_3_0_with_its_transactions() {
+    is_read_as_before("format-10");
+}
+
 fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
