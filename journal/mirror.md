@@ -100,6 +100,13 @@ only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 t
 - Ranges at first began whenever a fetch was slow. Without delay that gave 129 MB a second where it had been 472, though the machine was also busier. A busy source makes
   every fetch slow, and more connections then only add overlap. They now need a round trip of 4 ms too.
 
+Later, with one-record batches:
+
+- Only one partition of a lane was read in ranges, and the others shared 512 KB a round. Each backlog now gets connections in proportion to its size, and groups and quotas are read beside the topics.
+  Together that took 53 MB a second to 83 over 40 ms, and 114 to 133 without delay. The old and the new did not run in turn, and the brokers had changed too. Larger batches were not timed again.
+- A third to a half of such a run passes before the first record. From there on the mirror gives 205 and 164, and MirrorMaker 193 and 82. Those spans last about a second.
+- On a busy machine each batch costs each broker's data thread 2.4 µs, and no function has a tenth of that. To halve it, a run of batches would have to pass through the WAL and the links as one. That was not built.
+
 ## A false difference in a busy compacted topic
 
 The test with Kafka failed once: under live writes `promote` said that a record was its key's last value only in the copy, and advised deleting the copy. The record lay about 100 offsets before the log's end, and

@@ -62,13 +62,29 @@ Eleven planted bugs were each seen to be caught. Three marks that few seeds reac
 
 ## Speed
 
-[The guide](../docs/tiered-storage.md#speed) has the figures. No quiet machine was free, so none is a clean one.
+[The guide](../docs/tiered-storage.md#speed) has the current figures. These first ones were from a busy machine.
 
 - One request for a megabyte takes 30 ms, which is 33 MB a second. Reading ahead by twice what a reader has had, up to 32 MB, gave 608 MB a second even in a debug build, and 614 in a release. No other window was tried.
 - Twelve consumers reached 52% of the store's 2,322 MB a second. The machine was short of processor time, and each byte also passed through a broker and a consumer. A broker also keeps at most 64 MB under way, where the bare clients had 128. Which of those binds is not known.
 - Writers' p99 in ms, tiered and then in the cluster beside it: 132 and 320 before tiering, 159 and 132 with it, 251 and 338 with the store away, **1,540 and 545** in the 20 s after its return, and 128 and 180 in the replay.
   The backlog is uploaded as fast as 16 jobs can. The next things to try are a low priority for those threads, as the parsers have, and the pace that catching up follows.
 - A replacement took 90 ms longer with a hundred times as much kept. The smaller topic had never been trimmed, so its new copies needed no restart. We did not check that this is the cause.
+
+### The second attempt
+
+Two of the three misses remain. The quiet machine gave one measurement, at `ada81a9d` after all changes, so what each gained by itself there is not known.
+
+| Miss | What was tried | What came of it |
+|---|---|---|
+| Many readers | A cache of 256 MiB for 128, the next object's index read ahead, and finished readers no longer counted | On a busy machine 128, 256 and 512 MiB gave 561 and 640, 613 and 1,130, and 926 and 1,102 MB/s. On the quiet one the share is 33 to 45%, of a store that gave 4.8 GB/s. A GB costs a broker 0.49 s of its data thread and 0.78 s of others, so no thread is full. What binds was not found, nor why each round was slower than the last. |
+| Uploading a backlog | A low priority for the threads | No help with cores to spare: p99 is 57 to 67 ms for 22, while 1.8 GB go in 6 s. The cause is not known. |
+| Replacing a broker | Counting what the new broker writes | 81, 89 and 100 MB with 80 MB, 800 MB and 8 GB kept. Segments go whole, so a trimmed log keeps up to a quarter more. The times' ratio was 1.16 when quiet and 1.6 when busy. Nothing was changed. |
+
+With uploading and trimming set apart on a busy machine, writers' median went from 55 to 64 ms while 1.4 GB were uploaded, and to 98 while they were trimmed. We blamed the file system's discards, and a direct test did not bear that out:
+beside the removal of 800 MB, at once or spread out, the p99 of small syncs stayed at 6 to 7 ms. We then took it for a lack of cores, which the quiet run refutes. A pace for uploads would spread all of it. It was not built, since it slows the emptying of disks that are filling.
+
+The measurement of writers now has three rounds in place of a second cluster, which shared the disk. It keeps 20 s locally, not 60, and its window after the store's return is 6 s, not 20.
+That of 120,000 partitions was tried again twice on a machine at a load of 120 to 150, and both times ran out of time while it wrote its records.
 
 ## Azure and GCS
 
