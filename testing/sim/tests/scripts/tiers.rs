@@ -1,7 +1,7 @@
 //! Tiered topics: what outlasts which loss, and what the object store costs.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::{Request, Tier};
+use shoal_metadata::{BrokerState, Request, Tier};
 use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -202,8 +202,10 @@ fn a_deposed_leader_whose_uncommitted_tail_is_trimmed_raises_no_alarm() {
         assert!(producer.try_write_at(A).await.is_err());
         assert_eq!(producer.write().await, 2);
         sim.expect(FOR_GOOD, "B trims", || sim.log_of(B, &partition).unwrap().start == 3).await;
+        sim.crash(A);
         sim.leave_room(A, 0);
-        sim.sleep(secs(3)).await;
+        sim.start(A);
+        sim.expect(FAILOVER, "A is full", || sim.image().broker_state(A) == Some(BrokerState::Full)).await;
         sim.repair(&[A], &[B, C]);
         sim.expect(FOR_GOOD, "A trims", || sim.log_of(A, &partition).unwrap().start > 0).await;
         sim.grow_disks();
