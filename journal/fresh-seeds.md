@@ -181,6 +181,10 @@ At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all othe
 | 160049626 | `8960b1b6` | [A mirrored gap outdated two copies](bugs/mirrored-gap-outdates-a-copy.md). |
 | 160017986, 160030646 | `2daa71c8` | A fault of the check. It knew a write to a promoted topic by the batch's last bytes, and the cluster had been told to compress. It now reads the record. |
 | 160020373 | `2daa71c8` | A fault of the check. A topic's creation committed only after a blackout, and one of its three brokers was said to be gone. Two logs without a stamp look like disks from before the topic, so they wait for it or for an override. The check of leaders allowed for that, and the check of progress now does, if no client has seen a record there. |
+| 180000589, 180006613 | `85e01652` | [The new alarm for trimmed logs was false](bugs/trimmed-log-is-not-heard.md#two-more-from-seeds-that-only-have-disasters) for a full follower. |
+| 180003966, 180012426 | `85e01652` | A fault of the check. It read the disk of a mirrored partition's copy that had just begun to arrive. It now waits for that move. |
+| 180001297 | `85e01652` | Not mended. A topic was not trimmed within 20 s, since its first object of 15,000 records was gathered through the seed's tiny reads. It had got 93% of the way. The check is unchanged. |
+| 180015760 | `6d6a9fe8` | Not mended: [repeated markers crowd a link](bugs/repeated-markers-crowd-a-link.md). |
 
 ## The sweeps
 
@@ -243,3 +247,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `688ca420` | 160033000..160040000 | Two |
 | `8960b1b6` | 160040000..160059000 | Three |
 | `bf3f8f31`, `1519f237` and `ada81a9d` | 160059000..160069000 | None |
+| `85e01652` | 180000000..180015000 | Five |

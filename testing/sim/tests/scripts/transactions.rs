@@ -154,3 +154,26 @@ fn a_replica_that_is_built_after_a_marker_was_given_up_gives_its_transaction_the
         });
     }
 }
+
+/// A known bug: `journal/bugs/repeated-markers-crowd-a-link.md`.
+#[test]
+#[should_panic(expected = "each marker is stored once")]
+fn more_markers_are_repeated_than_a_log_remembers() {
+    let lowered = [("storage: last markers that a log remembers", 1)].into();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
+        let (partitions, mut producers) = ([output(sim, "t", &[A, B]).await], Vec::new());
+        for name in ["a", "b", "c", "d"] {
+            let mut producer = sim.transactional_producer(name, name, Flow::Explicit);
+            producer.transaction_timeout = secs(60);
+            producer.init().await.unwrap();
+            write(&mut producer, &partitions).await;
+            producers.push(producer);
+        }
+        sim.delay_jobs(B, shoal_sim::JobKind::Wal, secs(1));
+        for mut producer in producers {
+            sim.spawn(async move |_| _ = producer.commit().await);
+        }
+        let is_short = || sim.log_of(A, &partitions[0]).is_some_and(|log| log.end <= 8);
+        sim.expect_throughout(secs(5), "each marker is stored once", is_short).await;
+    });
+}
