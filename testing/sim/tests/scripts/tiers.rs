@@ -1,7 +1,7 @@
 //! Tiered topics: what outlasts which loss, and what the object store costs.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::{Request, Tier};
+use shoal_metadata::{BrokerState, Request, Tier};
 use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -189,6 +189,27 @@ fn a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm() {
         sim.sleep(secs(5)).await;
         sim.start(B);
         sim.expect(FOR_GOOD, "an alarm is raised", || sim.image().losses().open() > 0).await;
+    });
+}
+
+/// Seed 180000589 of 85e01652.
+#[test]
+fn a_deposed_leader_whose_uncommitted_tail_is_trimmed_raises_no_alarm() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        producer.write().await;
+        sim.cut(&[A], &[B, C]);
+        assert!(producer.try_write_at(A).await.is_err());
+        assert_eq!(producer.write().await, 2);
+        sim.expect(FOR_GOOD, "B trims", || sim.log_of(B, &partition).unwrap().start == 3).await;
+        sim.crash(A);
+        sim.leave_room(A, 0);
+        sim.start(A);
+        sim.expect(FAILOVER, "A is full", || sim.image().broker_state(A) == Some(BrokerState::Full)).await;
+        sim.repair(&[A], &[B, C]);
+        sim.expect(FOR_GOOD, "A trims", || sim.log_of(A, &partition).unwrap().start > 0).await;
+        sim.grow_disks();
+        await_trimming(sim, &partition, 3).await;
     });
 }
 
