@@ -8,7 +8,7 @@ Every broker has the same command line on every start, and two clusters must nev
 address had answered that it knew of no cluster. Members kept calling the join addresses, so wiped seeds usually heard of their cluster in time. But
 an empty seed sees the same at a first start as after a wipe behind a cut, so each timer only moved the fault: [wiped-seeds-found-again](bugs/wiped-seeds-found-again.md),
 [seed-is-replaced](bugs/seed-is-replaced.md). The plainest form needs no cut at all. Three seeds that boot before their disks are mounted founded an empty cluster, and called it Healthy
-(the case `seeds-wait-for-init`). We had called this impossible to fix, because we read the brief as forbidding any step but the start. It only forbids a separate service.
+(the case `seeds-wait-for-init`). We had called this impossible to fix, because we read the requirements as forbidding any step but the start. They only forbid a separate service.
 
 | Option | |
 |---|---|

@@ -11,7 +11,7 @@ Call the voters A, B and C, where C is silent. We would like both of these:
 2. If B restarts, A and B go on.
 
 Let A be cut off and C return, so that by the first B and C decide something. Then cut C off again, put B's disk back, and let it reach A. A and B now see just what they
-would had B been down all the while, so by the second they go on, and the decision is lost. Unless B can tell that its disk was put back, one of the two must go. The brief says which: where only
+would had B been down all the while, so by the second they go on, and the decision is lost. Unless B can tell that its disk was put back, one of the two must go. The requirements say which: where only
 restarted voters are left and too few can vouch for them, the cluster waits.
 
 ## What tells

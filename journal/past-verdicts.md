@@ -383,7 +383,7 @@ The audit has no operator, no logins, no single copies, no tombstones and no ret
 ## What the documents admit
 
 Each row is a limit, a warning or a known fault that amounts to (A) lost data, (B) a wrong answer, (C) a crash or hang, (D) a security hole, or
-(E) a weaker promise than the brief's. A warning is not a fix. **Late** marks what was written down after a run had shown it, with the commit.
+(E) a weaker promise than the requirements make. A warning is not a fix. **Late** marks what was written down after a run had shown it, with the commit.
 
 | Name | | What is admitted | Against | Where |
 |---|---|---|---|---|

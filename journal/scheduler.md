@@ -205,7 +205,7 @@ took 0.36, 0.11 and 0.28 s. The build before was not measured so. In CI that tes
 A leader whose ISR is large enough, but whose write has waited 2.8 s, answers REQUEST_TIMED_OUT, as Kafka does. So does a young gap in a sequence, which follows each such refusal.
 NOT_ENOUGH_REPLICAS is still also the answer while a broker has yet to check its clock, and without a controller if the settings demand one.
 
-This round added code and removed little. The scheduler is still no shorter than what it replaced.
+These changes added code and removed little. The scheduler is still no shorter than what it replaced.
 
 ## Three runs in turn
 

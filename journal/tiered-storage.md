@@ -2,7 +2,7 @@
 
 ## The problem
 
-Thirty days at 10 MB a second needed 117 TB of disks against 26 TB in a bucket, and a broker with 32 TB would take two days to rebuild. The brief has 40,000 partitions of 9 KB a second,
+Thirty days at 10 MB a second needed 117 TB of disks against 26 TB in a bucket, and a broker with 32 TB would take two days to rebuild. The target has 40,000 partitions of 9 KB a second,
 so a segment takes 33 hours to fill, and uploading closed segments as Kafka does would free nothing.
 
 ## Where the truth lives

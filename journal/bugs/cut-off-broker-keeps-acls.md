@@ -7,7 +7,7 @@
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Take two runs, in which three brokers hold a partition and hear nothing more from any voter. In the first, the voters have lost their power. In the second, they are cut off, and delete a user.
-The three brokers get the same messages in both, for as long as it lasts. In the first, the brief wants the partition to go on (P29), and so they must serve that user. In the second they must not.
+The three brokers get the same messages in both, for as long as it lasts. In the first, the requirements want the partition to go on (P29), and so they must serve that user. In the second they must not.
 `open_bugs::a_user_logs_in_while_no_voter_is_heard` demands the first.
 
 An independent check read this again once reads had a lease, and agreed. That lease is renewed by the partition's in-sync set, which in both runs is the three brokers, so it tells them nothing of the voters.

@@ -10,7 +10,7 @@
 
 Only the leader can show that the restarted replica holds every acknowledged write ([useless-brokers](../useless-brokers.md)). It does so whenever the two have a link and its data thread runs.
 
-If its data thread is stuck, nobody can tell a sound disk from an old one, and the brief rules that promise 5 wins, as in [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
+If its data thread is stuck, nobody can tell a sound disk from an old one, and the requirements rule that promise 5 wins, as in [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
 The test has the case in between: the two are cut off from each other, and both reach the controller. The leader could send its high watermark there, and the follower its stamp and end, and the controller could do the vouching.
 That was not built. It would move the leadership to the one working copy, which could serve reads, but could take no writes until a second had caught up.

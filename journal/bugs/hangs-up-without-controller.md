@@ -4,7 +4,7 @@
 
 **Found by:** an independent check, with the audit.
 
-A restarted broker that had found no controller yet closed the connection on a write or a read, where the brief promises a retriable
+A restarted broker that had found no controller yet closed the connection on a write or a read, where the requirements promise a retriable
 Kafka error. An independent check found this with the audit's check of refusals.
 
 A broker that has not registered has no metadata that it may answer from, so it closed the connection on everything. It now answers

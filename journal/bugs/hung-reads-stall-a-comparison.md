@@ -2,7 +2,7 @@
 
 **Status:** open, no time. **Kind:** C.
 
-**What is left:** If a broker restarts amid a write and its disk's reads then hang, it cannot show its leader that write. A partition that needs it as its second copy takes no writes until the disk reads again. Nothing is lost. Move that copy to another broker. `stalls::so_does_one_that_has_restarted_since` is expected to fail.
+**What is left:** If a broker restarts amid a write and its disk's reads then hang, it cannot prove to its leader that it has that write. A partition that needs it as its second copy takes no writes until the disk reads again. Nothing is lost. Move that copy to another broker. `stalls::so_does_one_that_has_restarted_since` is expected to fail.
 
 **Met:** in rare faults.
 

@@ -8,7 +8,7 @@
 
 **Found by:** a run of 1,000 brokers, before the survey of `a6a1108` listed it.
 
-Two causes of such waits were found and mended afterwards ([starved-voters](../starved-voters.md)). That run was not repeated, so we do not know that they were its causes. No fix was tried in this round.
+Two causes of such waits were found and mended afterwards ([starved-voters](../starved-voters.md)). That run was not repeated, so we do not know that they were its causes. No further fix was tried.
 
 The simulator now shows the same symptom. With the controller's rack gone and the other voters' turns 1 to 2 s apart, there is no moment in 25 s at which every broker knows of a controller. It was so with longest waits of 1, 1.5, 2 and 3 s, and is not at 0.7 s.
 Our reading is that a round trip between two such voters outlasts the limits of silence, which are fixed at 1 to 3 s. That fits a load average of 387 on 32 cores, but the run's logs are gone.

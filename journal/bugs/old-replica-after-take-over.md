@@ -4,7 +4,7 @@
 
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
-A replica that was only down during a take-over returned and led, because two histories shared a leader epoch. That was mended before this round:
+A replica that was only down during a take-over returned and led, because two histories shared a leader epoch. That was mended already:
 [every epoch leaps](../forgetful-voters.md#what-a-take-over-must-leap-past), and the case holds at `a1e97be`.
 
 A sibling was left. The in-sync sets that a take-over inherits may be outdated, so a copy that had been dropped can lead. A follower then cut whatever it did not know to be committed,

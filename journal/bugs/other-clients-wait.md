@@ -8,7 +8,7 @@
 
 **Found by:** runs of other clients through a rack's loss.
 
-[clients.md](../../docs/clients.md) has the runs. The waits are those clients' own pauses after an error. No fix was tried in this round.
+[clients.md](../../docs/clients.md) has the runs. The waits are those clients' own pauses after an error. No further fix was tried.
 
 In the case, the coordinator of a consumer loses power. The consumer read nothing for 8 s and reported a crash, and without the fault the case holds. Its pauses are drawn at random, so the case is marked as depending on luck.
 

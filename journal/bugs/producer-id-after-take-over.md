@@ -6,5 +6,5 @@
 
 After a take-over a new producer got the id of a running one, and its records were acknowledged as retries and never stored.
 
-It was mended before this round: [the count of registrations leaps](../forgetful-voters.md#what-a-take-over-must-leap-past). Its case holds at `a1e97be`, and
+It was mended already: [the count of registrations leaps](../forgetful-voters.md#what-a-take-over-must-leap-past). Its case holds at `a1e97be`, and
 `a_take_over_gives_out_no_producer_id_of_a_lost_registration_again` holds the rule.

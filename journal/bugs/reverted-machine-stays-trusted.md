@@ -31,4 +31,4 @@ The process cannot know by itself, but others remember what it has forgotten. A 
 If no third broker has heard of that write, all that run are in the same state in both. P23 and P6 demand that B leads in the first, and P2 that it does not in the second. To have a third broker
 store something before each acknowledgement would make every write depend on the controller, which P29 rules out.
 
-A reverted machine's monotonic clock has lost time, which others could notice. But so has that of a machine that was only paused, and the brief demands that a stall of 2 s moves no leader, while a snapshot can be put back in less.
+A reverted machine's monotonic clock has lost time, which others could notice. But so has that of a machine that was only paused, and the requirements demand that a stall of 2 s moves no leader, while a snapshot can be put back in less.

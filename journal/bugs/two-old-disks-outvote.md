@@ -54,7 +54,7 @@ since a cluster that is written to in more than one partition mostly has the evi
   `disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies_still_wait` holds.
 - On real processes under load, with snapshots that were a few seconds old and a third broker that was 12 s late, one drill of three still lost committed offsets of a group, with an alarm. That was before other logs were taken as evidence.
   On six brokers, `eaaf552` lost records in one of two runs of the drill `two_old_disks_first`. With that rule none of eight did, and in five of them it was another log that showed a disk to be old.
-- It agreed that the two histories below cannot be told apart. It pointed out that the brief lets promise 5 win over promise 4, so to wait always would be allowed, at the price of P23 after every blackout that costs a broker.
+- It agreed that the two histories below cannot be told apart. It pointed out that the requirements let promise 5 win over promise 4, so to wait always would be allowed, at the price of P23 after every blackout that costs a broker.
 
 ## Tests
 

@@ -8,5 +8,5 @@
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
-One replica is dead, one has an empty disk, and the third has restarted. The third may have an old disk, and nobody who is up can say. The brief rules that promise 5 wins here, so the partition waits, says for whom, and offers `shoal force-leader`
+One replica is dead, one has an empty disk, and the third has restarted. The third may have an old disk, and nobody who is up can say. The requirements rule that promise 5 wins here, so the partition waits, says for whom, and offers `shoal force-leader`
 ([blank-disks](../blank-disks.md)). Leading by itself would lose acknowledged records whenever that disk is old.

@@ -6,7 +6,7 @@
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
-The brief wants the same command line at every start, and no format step. So a seed with an empty folder has only its flags, and what it hears. Take the first start of a new cluster, and the start of wiped seeds that no member can reach:
+The requirements want the same command line at every start, and no format step. So a seed with an empty folder has only its flags, and what it hears. Take the first start of a new cluster, and the start of wiped seeds that no member can reach:
 the flags, the folders and every message are the same in both. Whatever founds a cluster in the first founds one in the second. Listening for longer only needs a longer cut.
 
 Only something from outside tells them apart, and that is the pin. We narrowed what can be narrowed: any call from a cluster now stops a founding ([joins-another-cluster](joins-another-cluster.md)),
