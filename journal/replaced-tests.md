@@ -1017,16 +1017,15 @@ An independent check gave these verdicts, by reading the differences.
 | The seeds' check of a promoted topic | It knew a producer's write by the batch's last bytes, and the broker had been told to compress. It now reads the record. | The test was wrong, and is as strict. |
 | The seeds' check of progress | A partition may wait for an absent replica if no log that is up has ever met a leader, and no client has seen a record there. | **Weaker** by that case, which the fifth promise demands: such logs cannot be told from old disks. The check of leaders allowed it already. |
 | The seeds' check of survivors | If all metadata goes back to before a move to other brokers altogether, uploaded records need no longer be served. There must be an alarm, and their object must be in the store. | **Weaker, and the test was not wrong.** It held the guide to its word, and [the guide was narrowed](bugs/trimmed-log-is-not-heard.md). The brief promises nothing once every voter has forgotten, except no silent loss, and that is still demanded. But `shoal losses read` cannot print those records, and the check looks only once that the object is there. |
-| The shims that delay the write-ahead log | They knew its writes by their thread, and [the data thread now makes quick ones itself](sync-in-the-turn.md). That thread's calls on the log's files are delayed too. | As strict. Without the change the fault would have missed those writes, with no sign. |
 
 ## Syncs within a turn
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| Both shims that delay a thread's disk calls | [The data thread now makes some syncs](sync-in-the-turn.md). Its calls on the files of the write-ahead log count as that log's thread's. | Not yet checked |
-| The simulator's clients | A stand-in lent a tenth of the sockets for a turn. [The I/O threads' own code](io-threads.md#in-the-simulator) takes its place, and answers are also checked as they leave. | Not yet checked |
-| `a_write_that_b_lacks_because_its_disk_is_old_is_not_cut` | It failed when its 50 records of random sizes came to 26 KB, and fitted the full disk. It writes 200, as its neighbour does. | Not yet checked |
-| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | The write that makes the broker measure its disk took 50 to 128 KB of the room, by chance, and it failed when no batch fitted the rest. That write is now one small record, and each room is 50 KB less. | Not yet checked |
+| Both shims that delay a thread's disk calls | [The data thread now makes some syncs](sync-in-the-turn.md). Its calls on the files of the write-ahead log count as that log's thread's. | As strict. Without the change the fault would have missed those writes, with no sign. (An independent check, by reading.) |
+| The simulator's clients | A stand-in lent a tenth of the sockets for a turn. [The I/O threads' own code](io-threads.md#in-the-simulator) takes its place, and answers are also checked as they leave. | Stricter: the checks of order, fairness and overdue writes are unchanged, and more real code runs under them. (An independent check, by reading.) |
+| `a_write_that_b_lacks_because_its_disk_is_old_is_not_cut` | It failed when its 50 records of random sizes came to 26 KB, and fitted the full disk. It writes 200, as its neighbour does. | The test was wrong, since its premise rested on its dice. As strict: the premise is still asserted, and every record is still demanded. (An independent check, by reading.) |
+| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | The write that makes the broker measure its disk took 50 to 128 KB of the room, by chance, and it failed when no batch fitted the rest. That write is now one small record, and each room is 50 KB less. | The test was wrong in the same way. Its assertions are the same, and the four rooms lie within those that it met by chance. It no longer meets the smaller ones. (An independent check, by reading.) |
 | `librdkafka_bills_each_trip_once`, and four expected failures | Their bugs are mended. The loop has stock settings again and never restarts, and the others must now pass. | Stricter. The two stories that moved keep their faults and limits. |
 | The case `other-contents-pass-for-a-retry` | It once killed the leader 60 ms after a blackout's election, before that had vouched for its followers. The partition then waits, as the guarantees say. The kill now comes once the cluster is Healthy. | Changed by the independent check. NOT YET JUDGED |
 
