@@ -146,6 +146,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
+- [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

@@ -190,3 +190,21 @@ With that, each of these was caught:
 `live-copy-is-not-asked`, `lone-voter-ignores-its-memo`, `nudges-never-calm-down`, `old-in-sync-set-elects`, `one-disk-leads-empty-voters`, `override-doubts-every-record`,
 `producer-ids-count-from-zero`, `receipts-are-not-read`, `redated-retry-is-taken-for-new`, `restarted-voters-do-not-wait`, `reverted-run-goes-on`, `set-aside-stops-at-damage`,
 `silent-controller-gets-a-voters-wait`, `status-needs-no-echo`, `take-over-casts-no-doubt`, `take-over-doubts-removed-logs`, `take-over-ignores-other-logs`, `twin-is-registered`.
+
+## Before release 0.3.0
+
+**Only 94 of the 355 were planted,** among them 46 of the 119 that were new or refitted since `2ccb67db`. They had six cores of a machine with a load average of over 100, for an hour. Nearly all name a test of their own:
+of the 180 that need the simulator's own build only three ran, and none that needs real processes. One that fell to the scripts took 20 minutes.
+
+92 were caught. Two got through, and are left so, which `cargo xtask plant` will report:
+
+| Bug | |
+|---|---|
+| `abandoned-admin-request-goes-in` | Its script passes without the lines that it takes away. We suppose that a later guard against late requests drops the request too, and did not trace it. |
+| `lone-voter-ignores-its-memo` | We guessed at a second use of the memo, and let the patch take both away. Its test still passes, so something else keeps that voter waiting, and no test shows that the memo is needed. |
+
+**A patch that applies need not be the bug.** A hunk that only adds lines has nothing to match, so it goes in by its line number, wherever the code has moved. Of nine such patches, six had come to lie in the wrong place.
+All nine now replace a line, and a test demands that of every hunk. `cargo xtask plant --compile` then type-checked all but one in 20 minutes, and found three that no longer compiled. They were mended by reading.
+Of all the mended ones only `excuse-suits-any-absence` was planted again, and it was caught.
+
+Two changes make a whole run cheaper. The simulator stops at its first catch, and tries 200 seeds before it builds the scripts. `--tested` leaves out the runs without a bug, which CI has made.
