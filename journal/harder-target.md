@@ -66,7 +66,13 @@ Brokers also refused some writes for their disks' backlog in the first of those 
 We then kept the 12 brokers' and 12 load machines from which hosts had taken least, and ran every row at an eightieth. The choice did not last: one of them lost 62% of its cores in the next run. In the first such run a load machine disappeared, with its
 share's results and the watch on the leaders, so it was run once more. Both are published.
 
-**Seen and not followed up.** When that first run's writes had ended, balancing took the last reading for load, and moved about 150 copies in the next 80 s.
+In the second run 136 leaders moved in the row of the stall, and we first put that down to the stall. The events show otherwise: broker 9 was stalled, and broker 3 was demoted, while its host took 52 to 67% of its cores.
+The replay's p99 of 1.1 s was one `bulk` producer, which fell 4 s behind and caught up again. We did not find out whether the replay or a host caused that.
+
+Kafka then had three rows on those machines. Its `bulk` producers got 11,000 of their 16,000 records a second through, with a light producer's median at only 44 ms. We take it that this is because Kafka serves one request of a connection at a time. Larger
+batches would probably mend that, and were not tried, since the target has stock clients.
+
+**Seen and not followed up.** When the first run's writes had ended, balancing took the last reading for load, and moved about 150 copies in the next 80 s.
 
 ## What the bounds leave
 
