@@ -1016,7 +1016,7 @@ An independent check gave these verdicts, by reading the differences.
 | `consumers_change_only_their_address_and_miss_and_repeat_nothing` | When the test killed Kafka as it ended a transaction, Kafka itself gave that the next one's outcome. The payments that are due are now those that Java reads at Kafka, within 20 of what the producer was told. | The test blamed Shoal for its source. As strict towards the mirror: Shoal has no part in the excuse, and just what Kafka serves is due, once. The cause is the author's account. |
 | The seeds' check of a promoted topic | It knew a producer's write by the batch's last bytes, and the broker had been told to compress. It now reads the record. | The test was wrong, and is as strict. |
 | The seeds' check of progress | A partition may wait for an absent replica if no log that is up has ever met a leader, and no client has seen a record there. | **Weaker** by that case, which the fifth promise demands: such logs cannot be told from old disks. The check of leaders allowed it already. |
-| The seeds' check of survivors | If all metadata goes back to before a move to other brokers altogether, uploaded records need no longer be served. There must be an alarm, and their object must be in the store. | **Weaker, and the test was not wrong.** It held the guide to its word, and [the guide was narrowed](bugs/trimmed-log-is-not-heard.md). The brief promises nothing once every voter has forgotten, except no silent loss, and that is still demanded. But `shoal losses read` cannot print those records, and the check looks only once that the object is there. |
+| The seeds' check of survivors | If all metadata goes back to before a move to other brokers altogether, uploaded records need no longer be served. There must be an alarm, and their object must be in the store. | **Weaker, and the test was not wrong.** It held the guide to its word, and [the guide was narrowed](bugs/trimmed-log-is-not-heard.md). The requirements promise nothing once every voter has forgotten, except no silent loss, and that is still demanded. But `shoal losses read` cannot print those records, and the check looks only once that the object is there. |
 
 ## Syncs within a turn
 

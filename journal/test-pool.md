@@ -67,3 +67,16 @@ Together they took 86 minutes, and 460 of 465 passed. The tests on a simulated c
 The last looked like a loss of the mirror's: 20 committed payments were never read. But the consumer had passed over them while it still read from Kafka. The test kills Kafka once, and Kafka's own segment had no marker
 between that transaction and the producer's next, which was aborted. Kafka's sender of markers had failed to connect just after the restart. We infer that the next transaction got in first.
 Our first mend excused only payments that Kafka lacked. The very next run met the other direction: an aborted transaction had no marker, and was committed with the next. So it happened in two runs of two on two cores, and we had never seen it on 32.
+
+## Beside a full machine
+
+One run from a fresh clone, shortly before release 0.3.0, shared the machine with a 30-minute audit, a storm and fresh seeds. The cores were never idle, at a load of 130 to 200. Four of 2,240 tests failed.
+
+| Test | What its log shows |
+|---|---|
+| `damage::the_segments_of_a_stopped_broker_are_truncated` | Its broker had been demoted after a turn of 361 ms with 5 ms of CPU, and so led nothing. |
+| `floating::thousands_of_dead_clients…` | 35 of 100 live clients were reset in time. The broker had lagged by 523 ms just before. We did not trace it further. |
+| `load::a_broker_that_leads_all_the_traffic…` | The leaders never became even. We did not trace it. |
+| `mirror::from_kafka::consumers_change_only…` | Kafka refused a new topic's first batches, and then gave OUT_OF_ORDER_SEQUENCE_NUMBER until the time-out. The seeding now waits for the first record. |
+
+The first three are unchanged.
