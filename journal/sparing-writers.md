@@ -54,7 +54,8 @@ The first run of all also paid for memory that the virtual machine had never tou
 | No turns, and paced by the longest wait | 114 | 3.0 | | |
 | No turns, and a fixed 400 | | | 643 | 18 |
 
-So turns did not show a gain for a rebuild, and at 2 ms a fixed rate beat the old pace in both respects. The depth that follows the syncs and the mean came after these runs, and were timed only together.
+So turns did not show a gain for a rebuild, and at 2 ms a fixed rate beat the old pace in both respects. The depth that follows the syncs and the mean came after these runs, and **have not been timed on a quiet machine**. On a busy one, together and in turn with the build before them,
+they took a rebuild on loopback from 145, 188 and 166 MB a second to 122, 120 and 86, and writers' p99 from 3.3, 3.0 and 2.1 times its usual value to 2.4, 2.0 and 2.0. A replay's waits were lost in the noise there.
 
 ## What lost
 
@@ -79,3 +80,22 @@ So only the page cache is worth removing.
 - **We took the rig's one switch for the limit of a rebuild at 2 ms,** since it needs 1.3 CPU seconds a GB. With one for each pair of brokers the rate stayed at 690 to 800 MB a second, and no thread was saturated.
   On a busy machine, `ss` shows the senders' buffers full and round trips of 4 to 12 ms, so the queue still stands on the emulated wire. We did not get further.
 - **One write in a rebuild often waits just over 100 ms,** when leaders return after 3 s. In one of four such moves Java's log shows a later batch that reached the new leader before a retried one, was refused, and backed off. We infer that this is it.
+
+## Every row
+
+[Reading](../docs/reading.md#speed) and [catching up](../docs/catching-up.md#measured) have the figures. Each row ran at one size.
+
+| Build | Machine | Rows |
+|---|---|---|
+| `08f3fe52`, `584ded63` | quiet | Kafka's reads and `behind-20`; `alone` |
+| `82a51f1c`, before turns | quiet | `behind` and `behind-far` at 400 MB, librdkafka's `replay-100` at 2 GB, and one `drain` |
+| `0ecf3204`, with a fixed depth | quiet | Java's `replay-100`, `alone-zones`, the rebuilds beside writers, one `drain` and one `away` |
+| `96b889a7`, with all of the above | busy, at load averages of 75 to 150 | All others |
+
+- **`behind` cannot meet its goal** with a stock client while [the barrier](read-barrier.md) keeps its promise. librdkafka takes 1.6 ms for a megabyte from Kafka, and 3.6 from us, which is that plus the round trip.
+  We weighed sending all but a response's last byte before the barrier has passed. It would save about 0.4 ms, and put deleted records on the wire.
+- **In the two slow runs of `away`, no live write was acknowledged in the 3 s before the follower left.** The brokers logged no warning, and we did not trace it. That row sets its delay on connections that are already open,
+  which [has stalled writers before](catching-up.md#what-is-missed). The new pace is not ruled out as a cause of the slow return.
+- In the slow run of `leaders`, all three brokers were demoted for a slow disk or data thread. Writers' p99 was 17 s, and 1.3 s before the restart.
+- `compact-mixed`, with a million keys, took 2.2 to 2.6 s against Kafka's 3.4 to 5.2, which misses half. `owed` kept a reader waiting for 0.06 to 0.4 s.
+- `lines` took 2.7, 1.9 and 2.1 s against kcat's 2.8, 1.8 and 1.7, and with keys 1.8 to 1.9 against 2.9 to 3.7.
