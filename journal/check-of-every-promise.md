@@ -1,0 +1,76 @@
+# An independent check of every promise, before release 0.3.0
+
+The release must give each promise a verdict. Some had no check from outside, and about 300 cases had not run since transactions, tiering and I/O threads came in. The check wrote none of the brokers' code.
+
+## What was missing
+
+Most rows of [the list](../docs/promises.md) that said "not checked" were only out of date. The real gaps were a move from a real Kafka, promotion, restores, the way back from an upgrade, a new secret,
+retried commits, topic configs, fetch sizes and the scrub's period. There are now 25 more cases, in which a user follows the guides.
+A test demands that each case which the list names exists.
+
+A wrapper that made `shoal` lie, by forcing a promotion or leaving out users, failed 17 of them, three of those in their steps and not by their verdicts. Two more failed on builds that had the bug. Six have not been seen to fail.
+
+| Found | What came of it |
+|---|---|
+| After a damaged object, `shoal restore --exclude` refused the cluster, although the guide advises it. | Fixed: `damaged-backup-is-named` |
+| A scrub period under five minutes was ignored until the first pass. | Fixed: `scrub-keeps-its-period` |
+| Eight [planted bugs](planted-bugs.md#before-release-030) had rotted, and two get through. | The eight were rewritten. |
+
+We expected a restore to trip over configs that had become stricter than their records, and over producer ids that are given out again. Neither happened. We also expected rotten cases, and found none.
+
+`cargo xtask long` now takes the names of its parts, and has the squall, `pairs` and `rebuilds` too. Only `long cases` was run through it. The audit, the storm and its siblings were started by hand, and `fresh` and `old-clusters` were not run by this check.
+
+## Starvation, or a fault?
+
+Other work kept the load average at 60 to 240 on 32 cores. No run was repeated to make it pass. Each failure was traced instead.
+
+| Failure | The evidence | Verdict |
+|---|---|---|
+| Refusals took 10 s (610004). | The audit was starving that broker, on a core that the machine's other work shared. Its log has a turn of 3,770 ms with 10 ms of processor time. Nearly all answers came as the fault ended. | Starvation, but P28 was not kept. |
+| A transaction timed out in a calm (610004). | Plain writes took 0.5 to 2 s at several brokers, and it made four in a row within its 6 s. | Starvation. All later long audits had release builds. |
+| Full disks gave no newest record for 19 s (610004). | The leader had not been asked for it: a coin had chosen the first record ten times. | The probe was wrong. |
+| A disk stayed full in `rebuilds` (610003). | A power cut came a second after the filler's removal. On a bare disk image, that brings the filler back unless the removal is synced. | The tool was wrong. |
+| `other-contents-pass-for-a-retry` took no write. | Its leader was killed 60 ms after a blackout's election, and the log says that the partition was left without one. We infer that it had yet to vouch for its followers. | The guarantees allow that wait. |
+| `nobody-demotes`, `overload-refuses-nothing` | The cores had no idle time. Both held in the first sweep. | Known limits. They make `long` fail on a busy machine. |
+
+[Other readers judged](replaced-tests.md#before-release-030) the three changes of tests.
+
+## The last two audits failed
+
+They ran at the same time, beside the storm, the cases, fresh seeds and the whole test suite. That was our mistake: we added the second audit and the cases of floods to a machine that was already full.
+Their seeds and commits differ, yet all their failures lie in the same three minutes, as the load average rose from 200 to 283.
+
+| Failure | The evidence |
+|---|---|
+| Java's writes of one record a batch expired after 120 s: 26,578 in one run and three in the other. | A probe's median wait rose from 25 ms to over 1.1 s in both runs. In the second we first suspected a stuck partition, since the three had the same replicas. But those kept a leader and two copies in sync, and went on growing, at times by under one record a second. Two others took only two a second, of the 14 that were offered. |
+| The flood was not dense, once and in order. | Expired writes leave gaps in the numbers. Nine and six records were stored twice. We take that for [the known cost of a new epoch](bugs/new-epoch-stores-twice.md), but the record does not have producers' epochs. |
+| It did not stay where it was acknowledged. | That check assumes that no write fails, and 2,391 and nine records were stored without an acknowledgement. We compared the rest one by one: all 13,819,695 and 5,970,815 were at their offsets. |
+| A broker with 100 ms of delay failed `/readyz` 22 times. | Its log says that it was cut off from every peer. We suppose that it, or the rig's delay, was starved, and did not trace it. |
+| A transaction timed out in a calm. | It took 9 s of its 6, when writes took 0.9 s in the median. |
+
+So starvation fits all of it, but **these runs do not rule out that the brokers bear starvation worse than they did.** [Syncs within a turn](sync-in-the-turn.md) came just before, and the earlier audits below met load averages of 190 at most. No run was made on a quiet machine.
+
+## The runs
+
+T is `--transactions`, S is tiering, and U an upgrade from 0.2.0. Every audit had `--flood 4000 --rate 100` or less. The brokers' code was frozen at `85e01652`, and `6d6a9fe8` has the one fix that followed.
+
+| Tool | Commit | Seed | Brokers | Minutes | With | Result |
+|---|---|--:|--:|--:|---|---|
+| 306 cases | `c13ccf09`, `757a416d` | | | | | As expected |
+| squall | `757a416d` | 610001 | 3 | 3 | | All 14 held |
+| pairs | `757a416d` | 610002 | 6 | 2 | | Held |
+| rebuilds | `757a416d` | 610003 | 6 | 2 | | **A disk stayed full.** With the tool mended, it held at `d836d0c8`. |
+| audit | `81e6b160`, debug | 610004 | 6 | 10 | T, S, U | **3 of 69 broken** |
+| storm | `bc50a887`, debug | 610005 | 6 | 3, and drills | S, logins | All 23 held |
+| audit | `d836d0c8` | 610006 | 6 | 10 | T, S, U | All 69 held |
+| `long cases` | `8c566fa7` | | | 16 | | **3 of 398 failed** |
+| audit | `ada81a9d`, debug | 610007 | 3 | 1.5 | T, S, `--short` | All 38 held |
+| squall | `85e01652` | 620003 | 3 | 5 | | **Failed:** 13 held, and that of SIGTERM had only one case |
+| squall | `85e01652` | 620007 | 3 | 2 | Only restarts, for that check | All 14 held |
+| pairs | `85e01652` | 620004 | 6 | 3 | | Held |
+| rebuilds | `85e01652` | 620005 | 6 | 3 | | Held |
+| audit | `85e01652` | 620006 | 3 | 5 | T, S, `--rot --short` | All 38 held |
+| storm | `85e01652` | 620002 | 6 | 20, and drills | S, logins | All 23 held |
+| 401 cases | `85e01652`, `6d6a9fe8` | | | | | **`nobody-demotes` failed.** So did an outdated copy of the audit log's case, whose present form held. |
+| **audit** | `85e01652` | 620001 | 6 | 30 | T, S, U | **4 of 69 broken** |
+| **audit** | `6d6a9fe8` | 630001 | 6 | 14 | T, S, U | **4 of 69 broken** |
