@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. Four that are not mended look like faults of the checks. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells one, and is expected to fail. In a fifth, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given.
+**What is left:** Fresh seeds of the simulator still fail now and then. In one that has no test, a tiered partition kept expired records for over 10 s. Four others that are not mended look like faults of the checks. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells one, and is expected to fail. In a last one, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given.
 
 **Met:** in rare faults.
 
@@ -79,3 +79,8 @@ We first weighed taking a voter for absent when it says that it misses us. But t
 Seed 160028644 at `2daa71c8` showed it again, and it is now mended. A voter is absent if it says that it misses *all* the others, while we hear a third. Whoever holds another absent for that does not miss the third, so nobody can hold it absent in turn.
 The status names such a voter, and `shoal gone` or the setting excuses it. The model lets any voter be excused, so it is unchanged. The script is `going_on::rebooted_voters_go_on_without_one_that_is_heard_and_hears_nothing`.
 A voter that hears some of the others and not all is no more absent than before.
+
+## Seed 180039433, at `6d6a9fe8`
+
+A tiered topic had a retention of 2.3 s. After a blackout, two of a partition's three disks went back, and the third led. The last write came at 70 s, and at 85 s the partition still had records, on a disk or in the store.
+Its start had been about 2,200 records behind its end while it was written to. We have not found the cause, nor whether they would have gone later. Nothing was lost.
