@@ -80,3 +80,11 @@ One run from a fresh clone, shortly before release 0.3.0, shared the machine wit
 | `mirror::from_kafka::consumers_change_only…` | Kafka refused a new topic's first batches, and then gave OUT_OF_ORDER_SEQUENCE_NUMBER until the time-out. The seeding now waits for the first record. |
 
 The first three are unchanged.
+
+## A client that stayed away
+
+`quotas::librdkafka_loses_no_write_although…` got 83% of its quota once on a busy machine, and we took that for starvation. It then got 85% in a run from a fresh clone with 41% of the cores idle, as the only failure of 2,244 tests.
+Its requests time out by design, and librdkafka doubles its pause before each new connection. In 14 runs with the client's log, the two slow ones had been without a connection for 2.5 and 3.6 s of the 25.
+With the broker of `757a416d`, one run of 14 was away for 2.1 s, and none failed. The client made two batches a round more often against the new broker, and so timed out more often. We do not know why.
+
+The test's client now keeps that pause at 100 ms. Its limits are the same, and 40 runs of 40 came within 2% of the quota.

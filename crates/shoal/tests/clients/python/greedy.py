@@ -78,6 +78,9 @@ config = {
 
 if action == "produce":
     limits = {"request.timeout.ms": 1000, "enable.idempotence": True, "queue.buffering.max.messages": 500 if OVERSENDS else 200}
+    if OVERSENDS:
+        # The pause before it connects again doubles with each time-out, and no broker can serve it meanwhile.
+        limits["reconnect.backoff.max.ms"] = 100
     producer = Producer(config | limits)
     while not is_over():
         try:
