@@ -1032,6 +1032,13 @@ An independent check gave these verdicts, by reading the differences.
 | The case `audit-log-names-who-did-what` | The log now tells an ACL in words. | Stricter: it matches the whole right, and not only its user. |
 | The seeds' audit of a promoted topic | It read the disk of a copy that had begun to arrive 90 ms before. It now waits for that move to end. | The test was wrong, and is stricter: the move must end, and every replica is still read. |
 
+## Two changes of clients, before release 0.3.0
+
+| Test | Change | An independent reading |
+|---|---|---|
+| `quotas::librdkafka_loses_no_write_although…` | [Its client's pause before a new connection is capped](test-pool.md#a-client-that-stayed-away). | The test was wrong, and is as strict on the quota. It no longer shows that a stock client which oversends gets 90% of it. The cap also hides that this client times out more often against the new broker, which is not explained. |
+| `mirror::from_kafka::consumers_change_only…` | The seeding waits for Kafka to take its first record. | As strict. Its first form also spared Shoal in the backup's test, so it now applies only to Kafka. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -75,7 +75,7 @@ public class Mover {
             for (int count = 0; count < 1000; count++) {
                 for (var topic : List.of("trimmed", "emptied")) producer.send(new ProducerRecord<>(topic, "old " + count));
                 // A new leader of Kafka's may refuse the first batch and take the second. The first then never gets in.
-                if (count == 0) producer.flush();
+                if (count == 0 && System.getenv("IS_KAFKA") != null) producer.flush();
             }
             producer.flush();
             admin.deleteRecords(Map.of(

@@ -49,7 +49,10 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     let at_kafka = "SHOAL_BOOTSTRAP=$SHOAL_FROM SHOAL_PASSWORD=$SHOAL_FROM_PASSWORD shoal";
 
     folder
-        .start("seed", &mut Application::command(&kafka.address, ("admin", Kafka::PASSWORD), "seed"))
+        .start(
+            "seed",
+            Application::command(&kafka.address, ("admin", Kafka::PASSWORD), "seed").env("IS_KAFKA", "yes"),
+        )
         .succeeds();
     terminal.run(&format!("{at_kafka} topic set orders unclean.leader.election.enable=true"));
     let name = Arc::new(Mutex::new(kafka.address.clone()));
