@@ -48,7 +48,7 @@ Their seeds and commits differ, yet all their failures lie in the same three min
 | A broker with 100 ms of delay failed `/readyz` 22 times. | Its log says that it was cut off from every peer. We suppose that it, or the rig's delay, was starved, and did not trace it. |
 | A transaction timed out in a calm. | It took 9 s of its 6, when writes took 0.9 s in the median. |
 
-So starvation fits all of it, but **these runs do not rule out that the brokers bear starvation worse than they did.** [Syncs within a turn](sync-in-the-turn.md) came just before, and the earlier audits below met load averages of 190 at most. No run was made on a quiet machine.
+So starvation fits all of it, but **these runs do not rule out that the brokers bear starvation worse than they did.** [Syncs within a turn](sync-in-the-turn.md) came just before, and the earlier audits below met load averages of 190 at most. To tell the load from the seed, the authors repeated 630001 once, with the same binary and flags, at a median load average of 34. All 69 checks held. That leaves the question about starvation open.
 
 ## The runs
 
