@@ -1,9 +1,14 @@
-"""A cluster whose brokers are some milliseconds apart. Clients stay next to all of them."""
+"""A cluster whose brokers can be put some milliseconds apart. Clients stay next to all of them."""
 
 from itertools import combinations
 
-from cluster import Cluster
+from cluster import ROUTER, Cluster
 from shoal_rig.network import Switch, ip, on_host, tunnel
+
+MTU = 60_000
+# A connection outlives a change of the round trip. So it must be ready for the tunnels' packets, and must use Linux's usual
+# congestion control: BBR would go on sizing its window for the old round trip (journal/backlog-rig.md).
+OF_EVERY_ROUTE = f"advmss {MTU - 40} congctl cubic"
 
 
 class Zones(Cluster):
@@ -18,11 +23,16 @@ class Zones(Cluster):
                 name = f"to-{other.name}"
                 tunnels[broker.node + 1] = tunnel(name)
                 ip([f"link set {name} netns {broker.name}"])
-                route = f"route add {other.host}/32 dev {name} src {broker.host}"
-                ip([f"link set {name} mtu 60000 txqueuelen 10000 up", route], broker.name)
+                ip([f"link set {name} mtu {MTU} txqueuelen 10000 up"], broker.name)
             self.switch.start(tunnels, on_host("clients", self.load_cores, []))
+        self.set_round_trips(0)
 
     def set_round_trips(self, ms: float, far_ms: float = 0) -> None:
-        """Between any two brokers, and to the last broker if that is further."""
+        """Between any two brokers, and to the last broker if that is further. At 0 their packets pass no switch."""
         last = len(self.brokers)
         self.switch.set_round_trips(lambda a, b: max(ms, far_ms) if last in (a, b) else ms)
+        for broker in self.brokers:
+            others = [it for it in self.brokers if it is not broker]
+            ways = {it.host: f"dev to-{it.name}" if ms else f"via {ROUTER} dev eth0 onlink" for it in others}
+            routes = [f"route replace {to} {way} src {broker.host} {OF_EVERY_ROUTE}" for to, way in ways.items()]
+            ip(routes, broker.name)

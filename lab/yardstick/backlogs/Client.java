@@ -9,7 +9,6 @@ import java.util.concurrent.*;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
-import org.HdrHistogram.Recorder;
 import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
@@ -24,12 +23,15 @@ import org.apache.kafka.common.serialization.*;
  */
 public final class Client {
     static final byte[] TEXT = new byte[8 << 20];
-    static final Recorder waits = new Recorder(3);
+    static final BlockingQueue<Wait> waits = new LinkedBlockingQueue<>();
+    static long waitsTakenAt = System.nanoTime();
     static final Map<String, Object> cluster = new HashMap<>();
     static Path ledgers;
     static Admin admin;
     static Thread writing;
     static volatile boolean stopping;
+
+    record Wait(long from, long until) {}
 
     interface Work { void run(int index) throws Exception; }
 
@@ -62,6 +64,12 @@ public final class Client {
                 for (JsonNode brokers : call.get("replicas")) replicas.put(replicas.size(), numbers(brokers));
                 admin().createTopics(List.of(new NewTopic(topic, replicas).configs(strings(call.path("config"))))).all().get();
             }
+            case "await_leaders" -> {
+                try (var consumer = new KafkaConsumer<>(settings(call), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                    consumer.endOffsets(partitions(call));
+                }
+            }
+            case "delete" -> admin().deleteTopics(call.get("topics").valueStream().map(JsonNode::asText).toList()).all().get();
             case "configure" -> {
                 var changes = new ArrayList<AlterConfigOp>();
                 strings(call.get("config")).forEach((key, value) -> changes.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
@@ -82,8 +90,7 @@ public final class Client {
                 stopping = false;
             }
             case "waits" -> {
-                var since = waits.getIntervalHistogram();
-                return Map.of("p50_ms", since.getValueAtPercentile(50) / 1e3, "p99_ms", since.getValueAtPercentile(99) / 1e3, "records", since.getTotalCount());
+                return waits(call.path("seconds").asDouble(1e6));
             }
             case "read" -> {
                 var readers = new Map<?, ?>[call.get("ranges").size()];
@@ -128,7 +135,7 @@ public final class Client {
                     int sum = checksum(key, value);
                     var sent = producer.send(new ProducerRecord<>(topic, partition, key, value), (where, e) -> {
                         if (e != null) fail(e);
-                        waits.recordValue((System.nanoTime() - due) / 1000);
+                        if (rate > 0 || oneByOne) waits.add(new Wait(due, System.nanoTime()));
                         ledger[partition].note((int) where.offset(), sum);
                         if (keys == 0) return;
                         if (ends[keyNumber] > 0) ledger[partition].superseded.set(ends[keyNumber] - 1);
@@ -139,6 +146,17 @@ public final class Client {
             }
         });
         for (Ledger it : ledger) it.save();
+    }
+
+    /** Of the writes that have been acknowledged since the last call, and were due within so many seconds of it. */
+    static Map<String, ?> waits(double seconds) {
+        var since = new ArrayList<Wait>();
+        waits.drainTo(since);
+        double[] ms = since.stream().filter(it -> it.from - waitsTakenAt < seconds * 1e9).mapToDouble(it -> (it.until - it.from) / 1e6).sorted().toArray();
+        int records = ms.length;
+        if (records == 0) ms = new double[] {(System.nanoTime() - waitsTakenAt) / 1e6};
+        waitsTakenAt = System.nanoTime();
+        return Map.of("p50_ms", ms[records / 2], "p99_ms", ms[(int) (records * 0.99)], "records", records);
     }
 
     /** Every key once in each round. If mixed, low keys come far more often after the first round, and all is shuffled. */

@@ -5,15 +5,16 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from backlogs.session import Json, Session, spread
+from backlogs.session import SETTLING_S, Json, Session, listed, spread
 
-SEGMENT_BYTES, QUIET_S = 32 << 20, 5
+SEGMENT_BYTES, QUIET_S = 32 << 20, 2.5
 CONFIG = {"segment.bytes": SEGMENT_BYTES, "min.cleanable.dirty.ratio": 0.01}
 
 
 def write_twice(session: Session, replicas: list[int]) -> None:
     """The second time, one key in a hundred is deleted. Large records then close the last segment."""
     keys = session.row.size
+    session.delete("keyed")
     session.create({"keyed": [replicas]}, CONFIG)
     shape = dict(keys=keys, mixed=session.row.mixed, tombstone_every=100)
     session.write("keyed", records=2 * keys, **shape, bytes=50, settings={"batch.size": 200_000})
@@ -38,43 +39,53 @@ def compact_until_quiet(session: Session) -> Json:
 
 
 def compact(session: Session) -> Iterator[Json]:
-    keys = session.row.size
-    write_twice(session, [0])
-    session.empty_page_cache()
-    figures = compact_until_quiet(session)
-    old_values = session.check("keyed")["superseded"]
-    yield figures | {"removed_percent": 100 - 100 * old_values / keys}
+    def timed() -> Json:
+        write_twice(session, [0])
+        session.sync(empties_page_cache=True)
+        figures = compact_until_quiet(session)
+        old_values = session.check("keyed")["superseded"]
+        shown = {name: figures[name] for name in ("s", "written_mb", "cpu_s", "peak_mb")}
+        return shown | {"removed_percent": 100 - 100 * old_values / session.row.size}
+
+    yield session.runs(timed)
 
 
 def compact_beside_writers(session: Session) -> Iterator[Json]:
-    write_twice(session, [0, 1, 2])
+    def timed() -> Json:
+        write_twice(session, [0, 1, 2])
+        session.sync()
+        time.sleep(SETTLING_S)
+        live()
+        seconds = compact_until_quiet(session)["s"]
+        figures = {"s": seconds} | live(seconds)
+        return figures | {"removed_percent": 100 - 100 * session.check("keyed")["superseded"] / session.row.size}
+
     with session.live_writers() as live:
-        yield {"s": compact_until_quiet(session)["s"]} | live()
-    session.check("keyed")
+        yield session.runs(timed)
 
 
 def owed(session: Session) -> Iterator[Json]:
     """The preferred leader is away while the others compact, and is made the leader as soon as it can be."""
+    clients = {kind: session.client(kind) for kind in session.row.clients}
 
     def leads() -> bool:
         session.java("elect")
         return session.partitions()["keyed", 0].leader == 2
 
-    write_twice(session, [2, 0, 1])
-    clients = {kind: session.client(kind) for kind in session.row.clients}
-    for client in clients.values():
-        session.read("keyed", client, seconds=0.5)
-    with session.cluster.stop(session.brokers[2:]):
-        compact_until_quiet(session)
-    session.expect("broker 2 to answer", lambda: session.live_brokers(2))
-    leads_after_s = session.seconds_until(leads)
-    # librdkafka would otherwise rest for a second whenever its queue is full.
-    restless = {"fetch.queue.backoff.ms": 1}
-    with ThreadPoolExecutor() as pool:
-        readers = pool.map(lambda it: session.check("keyed", by=it, settings=restless), clients.values())
-        for kind, reader in zip(clients, readers):
-            waits = {"longest_wait_s": reader["longest_s"], "leads_after_s": leads_after_s, "read_s": reader["s"]}
-            yield {"client": kind} | waits | {"old_values": reader["superseded"]}
+    def timed() -> list[Json]:
+        write_twice(session, [2, 0, 1])
+        for client in clients.values():
+            session.read("keyed", client, seconds=0.5)
+        with session.cluster.stop(session.brokers[2:]):
+            compact_until_quiet(session)
+        session.expect("broker 2 to answer", lambda: session.live_brokers(2))
+        leads_after = {"leads_after_s": session.seconds_until(leads)}
+        with ThreadPoolExecutor() as pool:
+            readers = pool.map(lambda it: session.check("keyed", by=it), clients.values())
+            return [{"longest_wait_s": it["longest_s"], "old_values": it["superseded"]} | leads_after for it in readers]
+
+    for kind, runs in zip(clients, zip(*(timed() for _ in range(session.row.runs)))):
+        yield {"client": kind} | listed(list(runs))
 
 
 def erase(session: Session) -> Iterator[Json]:

@@ -1,11 +1,13 @@
-"""What the rows time of Client.java, through librdkafka: reading, and writing one record at a time."""
+"""What the rows time of Client.java, through librdkafka: reading, and writing one record at a time or at a steady rate."""
 
 import json
 import os
 import sys
+import threading
 import time
 from array import array
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 from zlib import crc32
@@ -15,7 +17,10 @@ from confluent_kafka import OFFSET_END, Consumer, Producer, TopicPartition
 Json = dict[str, Any]
 BOOTSTRAP, LEDGERS = {"bootstrap.servers": sys.argv[1], "log_level": 0}, Path(sys.argv[2])
 BOOTSTRAP |= {"security.protocol": "ssl", "ssl.ca.location": sys.argv[3]} if sys.argv[3:] else {}
-waits_ms: list[float] = []
+spans: list[tuple[float, float]] = []  # from each send to its acknowledgement
+waits_taken_at = time.monotonic()
+writing: list[Future[None]] = []
+stopping = threading.Event()
 
 
 def write(call: Json) -> Json:
@@ -28,20 +33,58 @@ def write(call: Json) -> Json:
             producer.produce(call["topic"], value, on_delivery=lambda _, message: reports.append(message))
             while not reports:
                 producer.poll(1)
-            waits_ms.append((time.monotonic() - began) * 1000)
+            spans.append((began, time.monotonic()))
             report = reports.pop()
             assert not report.error() and report.offset() == ledger.tell() // 4, (report.error(), report.offset())
             ledger.write(array("I", [crc32(value)]))
     return {}
 
 
+def write_steadily(call: Json) -> None:
+    """A wait counts from the call that sends, which never blocks, since `poll` cannot sleep for less than 1 ms."""
+    topic, count, producer = call["topic"], call["partitions"], Producer(BOOTSTRAP | call["settings"])
+    sums = [array("I") for _ in range(count)]
+
+    def note(sent_at: float, error: object, record: Any) -> None:
+        spans.append((sent_at, time.monotonic()))
+        assert not error and record.offset() == len(sums[record.partition()]), (error, record.offset())
+        sums[record.partition()].append(crc32(record.value()))
+
+    producer.list_topics(topic)
+    began, sent = time.monotonic(), 0
+    while not stopping.is_set():
+        while sent < ((now := time.monotonic()) - began) * call["rate"]:
+            producer.produce(topic, os.urandom(call["bytes"]), partition=sent % count, on_delivery=partial(note, now))
+            sent += 1
+        producer.poll(0.001)
+    producer.flush()
+    for partition, ledger in enumerate(sums):
+        (LEDGERS / f"{topic}-{partition}").write_bytes(ledger)
+        (LEDGERS / f"{topic}-{partition}.superseded").write_bytes(bytes(len(ledger) // 8 + 1))
+
+
+def begin_writing(call: Json) -> Json:
+    stopping.clear()
+    writing.append(ThreadPoolExecutor(1).submit(write_steadily, call))
+    return {}
+
+
+def end_writing(call: Json) -> Json:
+    stopping.set()
+    writing.pop().result()
+    return {}
+
+
 def waits(call: Json) -> Json:
-    since = sorted(waits_ms)
-    waits_ms.clear()
-    return {"p50_ms": since[len(since) // 2], "p99_ms": since[len(since) * 99 // 100], "records": len(since)}
+    global spans, waits_taken_at
+    taken, spans, began, waits_taken_at = spans, [], waits_taken_at, time.monotonic()
+    ms = sorted((until - sent) * 1000 for sent, until in taken if sent - began < call.get("seconds", 1e6))
+    records, ms = len(ms), ms or [(waits_taken_at - began) * 1000]
+    return {"p50_ms": ms[records // 2], "p99_ms": ms[records * 99 // 100], "records": records}
 
 
 def read(call: Json) -> Json:
+    call["settings"]["fetch.wait.max.ms"] = call["settings"].pop("fetch.max.wait.ms")
     with ThreadPoolExecutor(len(call["ranges"])) as pool:
         return {"readers": list(pool.map(lambda share: read_share(call, *share), call["ranges"]))}
 
@@ -100,6 +143,7 @@ def tail(call: Json) -> Json:
     return {"records": records, "bytes": {it["nodeid"]: it["rxbytes"] for it in brokers}}
 
 
+VERBS = {it.__name__: it for it in (write, begin_writing, end_writing, waits, read, tail)}
 for line in sys.stdin:
     asked = json.loads(line)
-    print(json.dumps({"write": write, "waits": waits, "read": read, "tail": tail}[asked["verb"]](asked)), flush=True)
+    print(json.dumps(VERBS[asked["verb"]](asked)), flush=True)

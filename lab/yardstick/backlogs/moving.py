@@ -4,9 +4,12 @@ import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 
-from backlogs.session import Json, Session, listed, spread
+from shoal_rig.network import on_host
+
+from backlogs.session import SETTLING_S, Json, Session, listed, spread
 
 TOPIC_PARTITIONS = 100
 
@@ -22,8 +25,15 @@ def synced_mb_s(session: Session) -> float:
 
 
 def await_return(session: Session) -> None:
-    """Times count from here, which leaves out the start of Kafka's virtual machine."""
-    session.expect("broker 2 to answer", lambda: session.live_brokers(2))
+    """Times count from here, which leaves out the start of Kafka's virtual machine. Kafka may copy before it answers."""
+
+    def received() -> int:
+        devices = subprocess.check_output(on_host("broker2", session.cluster.load_cores, ["cat", "/proc/net/dev"]))
+        return sum(int(line.split(b":")[1].split()[0]) for line in devices.splitlines()[2:])
+
+    before = received()
+    answering = ThreadPoolExecutor(1).submit(session.seconds_until, lambda: session.live_brokers(2))
+    session.expect("broker 2 to return", lambda: answering.done() or received() > before + 5e6)
 
 
 def await_absence(session: Session) -> None:
@@ -36,26 +46,27 @@ def await_absence(session: Session) -> None:
 def check_copy(session: Session) -> None:
     """Reads all that broker 2 holds."""
     session.expect("every copy", session.in_sync)
-    if session.row.ms:
-        session.cluster.set_round_trips(0)
-    session.java("move", moves=[(*it, [2, 0, 1]) for it in session.partitions("old")])
-
-    def leads() -> bool:
-        session.java("elect")
-        return all(it.leader == 2 for it in session.partitions("old").values())
-
-    session.expect("broker 2 to lead", leads)
+    session.join_zones()
+    before = {name: list(it.replicas) for name, it in session.partitions("old").items()}
+    reorder(session, dict.fromkeys(before, [2, 0, 1]))
     session.check("old")
+    reorder(session, before)
+
+
+def reorder(session: Session, replicas: dict[tuple[str, int], list[int]]) -> None:
+    def have_moved() -> bool:
+        session.java("elect")
+        return all(it.leader == replicas[name][0] for name, it in session.partitions("old").items())
+
+    session.java("move", moves=[(*name, it) for name, it in replicas.items()])
+    session.expect("the preferred leaders", have_moved)
 
 
 def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
-    session.create({"old": spread(session.row.partitions)})
-    session.fill("old", session.row.size)
+    session.provide_old(spread(session.row.partitions), session.row.size)
     session.check("old")
     disk_mb_s = synced_mb_s(session)
     session.part_zones()
-    if has_writers and session.row.ms:
-        time.sleep(7)  # BBR believes in a connection's old round trip for 10 s.
 
     def timed(live: Callable[[], Json]) -> Json:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
@@ -85,14 +96,18 @@ def away(session: Session) -> Iterator[Json]:
     session.create({"old": [[0, 1, 2]]})
     writer, large = session.client("java"), {"batch.size": 10**6, "linger.ms": 30}
     session.write("old", writer, "begin_writing", rate=3000, bytes=10_000, producers=6, settings=large)
-    with session.live_writers() as live:
+
+    def timed() -> Json:
         with session.cluster.stop(session.brokers[2:]):
             left = time.monotonic()
             time.sleep(session.row.size)
         await_return(session)
         away_s, _, _ = time.monotonic() - left, live(), writer("waits")
         seconds = session.seconds_until(session.in_sync)
-        yield {"s": seconds, "away_s": away_s, "load_mb_s": writer("waits")["records"] / 100 / seconds} | live()
+        return {"s": seconds, "away_s": away_s, "load_mb_s": writer("waits")["records"] / 100 / seconds} | live()
+
+    with session.live_writers() as live:
+        yield session.runs(timed)
         writer("end_writing")
     check_copy(session)
 
@@ -106,22 +121,39 @@ def many_small(session: Session) -> list[str]:
 
 
 def drain(session: Session) -> Iterator[Json]:
-    """Broker 3 is in broker 0's rack. Kafka has no such command, and is told each move."""
-    topics = many_small(session)
-    with session.live_writers() as live:
-        session.brokers[3].start()
-        session.expect("broker 3", lambda: session.live_brokers() == session.live_brokers(3) == 4)
-        moves = [(*name, [node or 3 for node in it.replicas]) for name, it in session.partitions().items()]
+    """Brokers 0 and 3 share a rack, and pass its replicas to and fro. Kafka has no such command, and is told each move."""
+    pair = [0, 3]
+
+    def tell_shoal(*words: object) -> None:
+        if not session.is_kafka:
+            command = session.command(session.system, "drain", *words, "--bootstrap", session.address())
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def timed() -> Json:
+        (full, empty), found = pair, session.partitions()
+        moves = [(*name, [empty if node == full else node for node in it.replicas]) for name, it in found.items()]
         live()
         began = time.monotonic()
         if session.is_kafka:
             session.java("move", moves=moves)
-        else:
-            command = session.command(session.system, "drain", 0, "--no-wait", "--bootstrap", session.address())
-            subprocess.run(command, check=True, capture_output=True)
+        tell_shoal(empty, "--cancel")
+        tell_shoal(full, "--no-wait")
         asking_s = time.monotonic() - began
-        seconds = session.seconds_until(lambda: all(0 not in it.replicas for it in session.partitions().values()))
-        yield {"s": asking_s + seconds} | live()
+        seconds = session.seconds_until(lambda: all(full not in it.replicas for it in session.partitions().values()))
+        figures = {"s": asking_s + seconds} | live()
+        pair.reverse()
+        time.sleep(SETTLING_S)
+        return figures
+
+    if session.brokers[3].process:
+        tell_shoal(0, "--cancel")
+    else:
+        session.brokers[3].start()
+    session.expect("broker 3", lambda: session.live_brokers() == session.live_brokers(3) == 4)
+    tell_shoal(3, "--no-wait")
+    topics = many_small(session)
+    with session.live_writers() as live:
+        yield session.runs(timed)
     check_small(session, topics)
 
 
@@ -131,16 +163,19 @@ def leaders(session: Session) -> Iterator[Json]:
     def led() -> int:
         return sum(it.leader == 2 for it in session.partitions("old").values())
 
-    with session.live_writers() as live:
+    def timed() -> Json:
+        session.expect("every copy", session.in_sync)
         with session.cluster.kill(session.brokers[2:]):
             session.expect("other leaders", lambda: not led())
         await_return(session)
         live()
-        yield {"s": session.seconds_until(lambda: led() >= session.row.size * 0.32)} | live()
+        return {"s": session.seconds_until(lambda: led() >= session.row.size * 0.32)} | live()
+
+    with session.live_writers() as live:
+        yield session.runs(timed)
     check_small(session, topics)
 
 
 def check_small(session: Session, topics: list[str]) -> None:
-    """A consumer that closes waits for its last fetch."""
     for topic in topics:
         session.check(topic, settings={"fetch.max.wait.ms": 1})

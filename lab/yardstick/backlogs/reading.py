@@ -15,18 +15,18 @@ UNREAD_MB = 80
 
 def warm_clients(session: Session) -> dict[str, Client]:
     """Gives the compilers of Java's consumer and of Kafka something to work on first."""
-    session.create({"warm": spread(3)})
-    session.fill("warm", 30)
-    clients = {kind: session.client(kind) for kind in session.row.clients}
-    for client in clients.values():
-        session.read("warm", client, again=True, seconds=2)
-    return clients
+    if not session.consumers:
+        session.create({"warm": spread(3)})
+        session.fill("warm", 30)
+        session.consumers = {kind: session.client(kind) for kind in session.row.clients}
+        for client in session.consumers.values():
+            session.read("warm", client, again=True, seconds=2)
+    return session.consumers
 
 
 def crowd(session: Session) -> Iterator[Json]:
     """Each consumer reads its own part again and again, which stands for a backlog without end."""
-    session.create({"old": [[0]]})
-    session.fill("old", session.row.size + UNREAD_MB)
+    session.provide_old([[0]], session.row.size + UNREAD_MB)
     share = session.row.size / (session.row.size + UNREAD_MB) / CONSUMERS
     clients, parts = warm_clients(session), [(n * share, (n + 1) * share) for n in range(CONSUMERS)]
 
@@ -50,8 +50,7 @@ def behind(session: Session) -> Iterator[Json]:
 
 
 def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterator[Json]:
-    session.create({"old": replicas})
-    session.fill("old", session.row.size)
+    session.provide_old(replicas, session.row.size)
     clients = warm_clients(session)
     if not cold:
         session.check("old")
@@ -59,7 +58,7 @@ def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterat
 
     def timed(client: Client, before: Callable[[], object] = lambda: None) -> Json:
         if cold:
-            session.empty_page_cache()
+            session.sync(empties_page_cache=True)
         before()
         used = session.usage()
         settings = {"max.partition.fetch.bytes": session.row.fetch_mb << 20}

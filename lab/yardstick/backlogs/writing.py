@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 from collections.abc import Iterator
+from functools import partial
 
 from backlogs.session import Json, Session, spread
 
@@ -27,20 +28,24 @@ def lines(session: Session) -> Iterator[Json]:
     file, at = session.cluster.folder / "lines", session.address()
     written = [f"{n}:{os.urandom(46).hex()}" for n in range(session.row.size)]
     file.write_text("\n".join(written) + "\n")
-    for keyed in False, True:
+
+    def timed(keyed: bool) -> Json:
         tools = {"kcat": ["kcat", "-P", "-b", at, *["-K:"] * keyed, "-t"]}
         if not session.is_kafka:
             tools["shoal"] = [session.system, "produce", "--bootstrap", at, *["-s:"] * keyed]
-        figures: Json = {"keyed": keyed}
+        figures = {}
         for tool, words in tools.items():
-            topic = f"{tool}-{keyed}"
-            session.create({topic: spread(session.row.partitions)})
-            session.part_zones()
+            session.delete("lines")
+            session.create({"lines": spread(session.row.partitions)})
             began = time.monotonic()
             with open(file) as source:
-                subprocess.run(session.command(*words, topic), stdin=source, check=True, capture_output=True)
+                subprocess.run(session.command(*words, "lines"), stdin=source, check=True, capture_output=True)
             figures[f"{tool}_s"] = time.monotonic() - began
-            read = session.command("kcat", "-Ceq", "-b", at, "-t", topic, "-Xqueued.min.messages=10000000")
+            read = session.command("kcat", "-Ceq", "-b", at, "-t", "lines", "-Xqueued.min.messages=10000000")
             found = subprocess.check_output([*read, *["-K:"] * keyed], text=True).splitlines()
-            assert sorted(found) == sorted(written), f"{topic} holds other lines than were written"
-        yield figures
+            assert len(found) == len(written) and set(found) == set(written), f"{tool} has written other lines"
+        return figures
+
+    session.part_zones()
+    for keyed in False, True:
+        yield {"keyed": keyed} | session.runs(partial(timed, keyed))
