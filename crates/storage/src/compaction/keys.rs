@@ -14,6 +14,7 @@ use shoal_base::{crc32c, mark};
 use shoal_disk::Disk;
 
 use crate::limits::Limits;
+use crate::segment::WriteBack;
 use crate::trouble::Trouble;
 
 /// What a key costs in a bucket.
@@ -227,9 +228,7 @@ impl Scratch {
     fn write(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
         if !self.unwritten.is_empty() {
             let file = disk.open(&self.name).map_err(Trouble::Passing)?;
-            file.write_at(self.written, &self.unwritten).map_err(Trouble::of_write)?;
-            // Whatever piles up at the device, the WAL waits behind.
-            file.write_back().map_err(Trouble::Fatal)?;
+            WriteBack::InTurns.write(&*file, self.written, &self.unwritten)?;
             self.written += self.unwritten.len() as u64;
             self.unwritten.clear();
         }

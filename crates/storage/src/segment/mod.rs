@@ -15,7 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, crc32c, threshold};
-use shoal_disk::Disk;
+use shoal_disk::{Disk, File};
 
 pub(crate) use self::holes::make_holes;
 pub(crate) use self::index::Point;
@@ -234,6 +234,22 @@ pub(crate) enum WriteBack {
     InTurns,
 }
 
+impl WriteBack {
+    pub fn write(self, file: &dyn File, position: u64, bytes: &[u8]) -> Result<(), Trouble> {
+        let mut done = 0;
+        while done < bytes.len() {
+            let turn = (self == Self::InTurns).then(|| file.take_turn(bytes.len() - done));
+            let part = &bytes[done..turn.as_ref().map_or(bytes.len(), |turn| done + turn.bytes())];
+            file.write_at(position + done as u64, part).map_err(Trouble::of_write)?;
+            if self != Self::Later && bytes.len() >= WORTH_WRITING_BACK.get() {
+                file.write_back().map_err(Trouble::Fatal)?;
+            }
+            done += part.len();
+        }
+        Ok(())
+    }
+}
+
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
@@ -285,16 +301,7 @@ impl Piece {
             }
         }
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
-        let mut done = 0;
-        while done < bytes.len() {
-            let turn = (when == WriteBack::InTurns).then(|| file.take_turn(bytes.len() - done));
-            let part = &bytes[done..turn.as_ref().map_or(bytes.len(), |turn| done + turn.bytes())];
-            file.write_at(self.position + done as u64, part).map_err(Trouble::of_write)?;
-            if when != WriteBack::Later && bytes.len() >= WORTH_WRITING_BACK.get() {
-                file.write_back().map_err(Trouble::Fatal)?;
-            }
-            done += part.len();
-        }
+        when.write(&*file, self.position, bytes)?;
         index::write(disk, self.file, self.first_point, &self.points)
     }
 }
