@@ -19,6 +19,7 @@ use crate::trouble::Trouble;
 
 /// What a key costs in a bucket.
 pub(super) const KEY_BYTES: u64 = 40;
+const SPILLED_BYTES: usize = size_of::<(Digest, Place)>();
 /// Look-ups in a row wait for memory together.
 const LOOKED_UP_TOGETHER: usize = 256;
 
@@ -77,17 +78,25 @@ pub(super) struct Keys {
     hashed: Vec<(Digest, Place, bool)>,
     /// There are as many as each holds keys.
     buckets: Vec<Bucket>,
+    /// Empty between its uses, and so small that it stays in the processor's cache.
+    distinct: Latest,
     scratch: Scratch,
     /// The records that are to go. It is whole once [`Self::resolve`] has said so.
     pub dropped: Places,
 }
 
 #[derive(Default)]
+struct Latest(FxHashMap<Digest, Place>);
+
+#[derive(Default)]
 struct Bucket {
-    latest: FxHashMap<Digest, Place>,
+    /// A key may be here many times. Adding to a list waits for no memory, as a look-up in one of so many maps would.
+    noted: Vec<(Digest, Place)>,
+    /// It takes the place of `noted` once records are checked.
+    latest: Latest,
     /// Records that cannot be checked until the bucket is read back.
     unchecked: Vec<(Digest, Place)>,
-    /// Those of `latest` come before those of `unchecked`.
+    /// Those of `noted` come before those of `unchecked`.
     spills: VecDeque<Spill>,
 }
 
@@ -112,6 +121,7 @@ impl Keys {
             salt: blake3::hash(salt).into(),
             hashed: Vec::new(),
             buckets: (0..(limits.keys / KEY_BYTES).isqrt()).map(|_| Bucket::default()).collect(),
+            distinct: Latest::default(),
             scratch: Scratch { name, written: 0, unwritten: Vec::new(), slice: limits.slice },
             dropped: Places::default(),
         }
@@ -133,14 +143,22 @@ impl Keys {
         let most = self.buckets.len();
         for (digest, place, is_noted) in self.hashed.drain(..) {
             let bucket = &mut self.buckets[(digest[0] as u32 % most as u32) as usize];
-            if is_noted {
-                bucket.note(digest, place, &mut self.dropped);
-                if bucket.latest.len() > most {
+            // A list of this length takes less memory than a map of `most` keys.
+            if bucket.noted.len() >= if is_noted { most + most / 2 } else { 1 } {
+                self.distinct.note_all(bucket.noted.drain(..), &mut self.dropped);
+                if self.distinct.0.len() > most {
                     mark!("storage: compaction spills keys");
-                    bucket.spills.push_back(self.scratch.spill(disk, bucket.latest.drain(), true)?);
+                    bucket.spills.push_back(self.scratch.spill(disk, self.distinct.0.drain(), true)?);
                 }
+                match is_noted {
+                    true => bucket.noted.extend(self.distinct.0.drain()),
+                    false => (bucket.noted, bucket.latest.0) = (Vec::new(), self.distinct.0.drain().collect()),
+                }
+            }
+            if is_noted {
+                bucket.noted.push((digest, place));
             } else if bucket.spills.is_empty() {
-                bucket.check(digest, place, &mut self.dropped);
+                bucket.latest.check(digest, place, &mut self.dropped);
             } else {
                 bucket.unchecked.push((digest, place));
                 if bucket.unchecked.len() > most / 2 {
@@ -157,14 +175,17 @@ impl Keys {
         self.scratch.write(disk)?;
         let mut bytes = Vec::new();
         while let Some(bucket) = self.buckets.last_mut() {
+            let spilled = bucket.spills.iter().filter(|it| it.is_noted).map(|it| it.len as usize / SPILLED_BYTES);
+            bucket.latest.0.reserve(bucket.noted.len() + spilled.sum::<usize>());
+            bucket.latest.note_all(bucket.noted.drain(..), &mut self.dropped);
             while let Some(spill) = bucket.spills.pop_front() {
                 self.scratch.read(disk, &spill, &mut bytes).map_err(Trouble::Passing)?;
                 let mut rest = &bytes[..];
                 while rest.has_remaining() {
                     let (digest, place) = ([rest.get_u64_le(), rest.get_u64_le()], Place(rest.get_u64_le()));
                     match spill.is_noted {
-                        true => bucket.note(digest, place, &mut self.dropped),
-                        false => bucket.check(digest, place, &mut self.dropped),
+                        true => bucket.latest.note(digest, place, &mut self.dropped),
+                        false => bucket.latest.check(digest, place, &mut self.dropped),
                     }
                 }
                 *read += bytes.len() as u64;
@@ -175,7 +196,7 @@ impl Keys {
             bucket
                 .unchecked
                 .iter()
-                .for_each(|&(digest, place)| bucket.check(digest, place, &mut self.dropped));
+                .for_each(|&(digest, place)| bucket.latest.check(digest, place, &mut self.dropped));
             self.buckets.pop();
         }
         if self.scratch.written > 0 {
@@ -186,9 +207,13 @@ impl Keys {
     }
 }
 
-impl Bucket {
+impl Latest {
+    fn note_all(&mut self, records: impl Iterator<Item = (Digest, Place)>, dropped: &mut Places) {
+        records.for_each(|(digest, place)| self.note(digest, place, dropped));
+    }
+
     fn note(&mut self, digest: Digest, place: Place, dropped: &mut Places) {
-        let latest = self.latest.entry(digest).or_insert(place);
+        let latest = self.0.entry(digest).or_insert(place);
         if *latest != place {
             dropped.insert(place.min(*latest));
             *latest = place.max(*latest);
@@ -196,7 +221,7 @@ impl Bucket {
     }
 
     fn check(&self, digest: Digest, place: Place, dropped: &mut Places) {
-        if self.latest.get(&digest).is_some_and(|&latest| latest > place) {
+        if self.0.get(&digest).is_some_and(|&latest| latest > place) {
             dropped.insert(place);
         }
     }
