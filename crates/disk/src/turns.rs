@@ -30,8 +30,6 @@ struct State {
     /// Of the turns under way that have begun since the last were found stuck.
     bytes: usize,
     times_stuck: u64,
-    is_syncing: bool,
-    took: Vec<u128>,
 }
 
 /// Leave to read or write so many bytes, until it is dropped.
@@ -44,19 +42,8 @@ pub struct Turn<'a> {
 impl Turns {
     pub fn time_sync(&self, bytes: usize, sync: &mut dyn FnMut()) {
         let (is_behind_old_data, began) = (self.state().bytes > 0, Instant::now());
-        self.state().is_syncing = true;
         sync();
         let (ended, mut state) = (Instant::now(), self.state());
-        state.is_syncing = false;
-        self.has_room.notify_one();
-        if is_behind_old_data && knob(2) + knob(3) == 0 {
-            state.took.push((ended - began).as_micros());
-            if state.took.len() == 200 {
-                state.took.sort();
-                eprintln!("DEPTH{}K/{}/{}", state.depth.bytes() >> 10, state.took[100], state.took[197]);
-                state.took.clear();
-            }
-        }
         state.last_sync = Some(ended);
         state.depth.note_sync(bytes, ended - began, is_behind_old_data);
     }
@@ -67,9 +54,9 @@ impl Turns {
         if state.last_sync.is_none_or(|at| at.elapsed() >= IDLE) {
             return Turn::free(wanted);
         }
-        let depth = if knob(2) > 0 { knob(2) << 10 } else { state.depth.bytes() };
-        let bytes = wanted.min(depth).min(if knob(7) > 0 { knob(7) << 10 } else { WORTH_A_TURN.max(depth / 2) });
-        let is_full = |state: &mut State| state.bytes + bytes > depth || state.is_syncing && knob(3) > 0;
+        let depth = state.depth.bytes();
+        let bytes = wanted.min(depth).min(WORTH_A_TURN.max(depth / 2));
+        let is_full = |state: &mut State| state.bytes + bytes > depth;
         let (mut state, wait) =
             self.has_room.wait_timeout_while(state, STUCK, is_full).expect("nothing panics under this lock");
         if wait.timed_out() {
@@ -126,5 +113,3 @@ mod tests {
         assert_eq!(turns.state().bytes, 0);
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));

@@ -95,7 +95,7 @@ impl<T: Transport> Clients<T> {
         for id in self.moves.leaving.drain(..) {
             if let Some(tenant) = self.scheduler.tenant(id)
                 && let Some(client) = self.scheduler.socket(id).filter(|client| client.may_leave())
-                && let is_long = client.bytes_to_write() >= Some(LONG_WRITE_BYTES >> knob(0))
+                && let is_long = client.bytes_to_write() >= Some(LONG_WRITE_BYTES)
                 && let Some(thread) =
                     threads.place_of(id).or_else(|| is_long.then(|| threads.place_of_long_write())?)
             {
@@ -116,7 +116,7 @@ impl<T: Transport> Clients<T> {
 
     /// Only queues the reply. An empty one answers without a word, and one for a client that has gone is dropped.
     pub fn reply(&mut self, now: Moment, id: ConnectionId, frame: Frame, threads: &mut impl Threads<T>) {
-        self.moves.leaving.extend((frame.len() >= LONG_WRITE_BYTES >> knob(0)).then_some(id));
+        self.moves.leaving.extend((frame.len() >= LONG_WRITE_BYTES).then_some(id));
         self.scheduler.handle_reply(now, id, |client| {
             if !frame.is_empty() {
                 client.send(frame, threads);
@@ -208,5 +208,3 @@ impl<T: Transport> Moves<T> {
         }
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));

@@ -131,7 +131,7 @@ impl Pace {
             // Slowing down has not helped.
             self.usual.clear();
         }
-        self.paced.per_second = has_writers.then_some(if knob(4) > 0 { knob(4) as f64 * 1e6 } else { rate.max(least) });
+        self.paced.per_second = has_writers.then_some(rate.max(least));
     }
 
     fn usual(&self) -> Option<Duration> {
@@ -224,5 +224,3 @@ mod tests {
         assert!((85..110).contains(&rate), "{rate} MB a second");
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));

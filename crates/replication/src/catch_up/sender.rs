@@ -257,7 +257,7 @@ impl Sender {
         if let Some(round_trip) = self.round_trip.filter(|_| !self.slots.is_empty()) {
             let for_the_line = round_trip.div_duration_f64(ROUND_TRIP_OF_A_CONNECTION) as usize;
             let for_the_work = if self.turns.is_empty() { self.slots.len() } else { usize::MAX };
-            let wanted = for_the_line.clamp(CONNECTIONS.start.max(knob(6)), CONNECTIONS.end - 1).min(for_the_work);
+            let wanted = for_the_line.clamp(CONNECTIONS.start, CONNECTIONS.end - 1).min(for_the_work);
             self.connections.dial_up_to(wanted, outputs);
         }
         while !self.connections.open.is_empty()
@@ -358,5 +358,3 @@ impl Sender {
         Some(log)
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));

@@ -73,7 +73,7 @@ impl DiskLanes {
 
     pub fn is_quick(&self, sync: &Job) -> bool {
         let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && (knob(1) > 0 || self.old_data_until <= clock::moment())
+        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
     }
 
     /// For any thread to run.
@@ -92,5 +92,3 @@ impl DiskLanes {
         }
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));

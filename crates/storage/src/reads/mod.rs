@@ -108,7 +108,7 @@ impl Reads {
             return None;
         }
         let mut want = self.queue.pop()?;
-        want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER / if knob(5) > 0 { (self.queue.len() + self.in_flight).div_ceil(4).clamp(1, 4) } else { 1 });
+        want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER);
         self.issued += 1;
         self.in_flight += 1;
         self.loading.push((self.issued, want));
@@ -136,5 +136,3 @@ impl Reads {
         Some(Findings { file, sound, flaw: None })
     }
 }
-
-include!(concat!(env!("CARGO_MANIFEST_DIR"), "/../knob.rs"));
