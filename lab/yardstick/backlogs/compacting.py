@@ -2,7 +2,7 @@
 
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from backlogs.session import SETTLING_S, Json, Session, listed, spread
@@ -22,13 +22,15 @@ def write_twice(session: Session, replicas: list[int]) -> None:
     session.write("keyed", records=large, keys=large, key_prefix="last-", bytes=100_000)
 
 
-def compact_until_quiet(session: Session) -> Json:
-    """Neither system says that it has finished, so this waits until the brokers have stopped reading."""
-    used, began, read_mb = session.usage(), time.monotonic(), 0.0
-    figures = {"s": 0.0} | used()
+def compact_until_quiet(session: Session, at_start: Callable[[], object] = lambda: None) -> Json:
+    """Neither system says when it begins or has finished, so this times the brokers' reading."""
+    used = session.usage()
     for broker in session.brokers:
         broker.peak_mb = 0
     session.java("configure", topic="keyed", config={"cleanup.policy": "compact"})
+    session.expect("a compaction", lambda: used()["read_mb"] > 2)
+    at_start()
+    figures, began, read_mb = {"s": 0.0} | used(), time.monotonic(), 0.0
     while time.monotonic() < began + figures["s"] + QUIET_S:
         time.sleep(0.05)
         now = used()
@@ -55,8 +57,7 @@ def compact_beside_writers(session: Session) -> Iterator[Json]:
         write_twice(session, [0, 1, 2])
         session.sync()
         time.sleep(SETTLING_S)
-        live()
-        seconds = compact_until_quiet(session)["s"]
+        seconds = compact_until_quiet(session, live)["s"]
         figures = {"s": seconds} | live(seconds)
         return figures | {"removed_percent": 100 - 100 * session.check("keyed")["superseded"] / session.row.size}
 
