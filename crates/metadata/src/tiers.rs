@@ -63,6 +63,15 @@ pub struct BadObject {
 impl BadObject {
     /// Of one partition. Others are found again once these have gone.
     pub const MOST: usize = 8;
+
+    /// An entry without an end says the reverse: from this offset on, the store has objects that the log lacks.
+    pub fn to_set_aside(from: Offset) -> Self {
+        Self { offsets: from..Offset::MAX, is_missing: true }
+    }
+
+    pub fn set_aside_from(&self) -> Option<Offset> {
+        (*self == Self::to_set_aside(self.offsets.start)).then_some(self.offsets.start)
+    }
 }
 
 impl fmt::Display for BadObject {

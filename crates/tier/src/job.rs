@@ -52,6 +52,12 @@ pub(crate) enum Work {
     Blocks(Box<Name>, Vec<Block>, Offset),
     /// Deletes the objects that end by this offset, and lists the next.
     Sweep(History, Offset),
+    /// Looks behind a key for objects that the log lacks.
+    Survey {
+        history: History,
+        after: String,
+        may_copy: bool,
+    },
     /// Deletes some of the folder's keys.
     Empty,
 }
@@ -66,6 +72,10 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
+    /// Nothing is left to set aside up to this key.
+    Surveyed(String),
+    /// The log lacks an object that begins at this offset, and that has not been set aside.
+    Lacking(Offset),
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
@@ -85,10 +95,10 @@ impl From<io::Error> for Failure {
     }
 }
 
-struct Place<'a> {
-    store: &'a dyn ObjectStore,
+pub(crate) struct Place<'a> {
+    pub store: &'a dyn ObjectStore,
     marker: &'a str,
-    folder: &'a str,
+    pub folder: &'a str,
 }
 
 impl Job {
@@ -119,6 +129,7 @@ impl Place<'_> {
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
             Work::Sweep(history, start) => return self.sweep(&history, start),
+            Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
             Work::Empty => {
                 let found = self.store.list(self.folder, "", DELETED_AT_ONCE)?;
                 if !found.is_empty() {
@@ -132,7 +143,7 @@ impl Place<'_> {
     }
 
     /// A wrong bucket, or a folder that is not mounted, takes uploads and lacks objects as readily as the right one.
-    fn find_marker(&self) -> Result<(), Failure> {
+    pub fn find_marker(&self) -> Result<(), Failure> {
         match self.store.get(self.marker, None) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::OtherStore),
             found => Ok(found.map(drop)?),
@@ -218,6 +229,9 @@ impl Place<'_> {
         let mut page = self.list(history, 0, PAGE.get())?;
         let was_empty = page.objects.is_empty();
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
+        if let Some(name) = self.first_to_set_aside(history, dead.as_slice().iter().map(|it| it.name))? {
+            return Ok(Outcome::Lacking(name.base));
+        }
         let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
         if !dead.is_empty() {
             mark!("tier: objects are deleted");

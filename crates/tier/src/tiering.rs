@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
-use shoal_metadata::{Image, StoreId, StoreTrouble, TierRequest};
+use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Store};
 
 use crate::job::{Done, Job};
@@ -104,11 +104,11 @@ impl Tiering {
         let Some(topic) = image.topic(id.topic).filter(|it| it.config.tiering.is_enabled) else {
             return self.stop_leading(id);
         };
-        let reading_ms = image.tiers.get(id).unwrap_or_default().clock_ms;
-        let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms };
+        let Tier { clock_ms: reading_ms, bytes: first_bytes, .. } = image.tiers.get(id).unwrap_or_default();
+        let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms, first_bytes };
         let clock = self.clocks.entry(id).or_insert(seen);
         if clock.reading_ms != reading_ms {
-            *clock = seen;
+            *clock = Clock { first_bytes: clock.first_bytes, ..seen };
         }
         if leads {
             self.leading.handle_metadata(now.at, image, topic, id, *clock);

@@ -163,6 +163,11 @@ impl History {
         agrees_until(&self.beginnings, self.end, last, end)
     }
 
+    /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.
+    pub fn excludes(&self, last: Reign, end: Offset) -> bool {
+        agrees_until(&self.beginnings, Offset::MAX, last, end) < end
+    }
+
     /// What a log that ends here is to expect, once it leads.
     pub fn of_leader(epoch: LeaderEpoch, writer: Incarnation, end: Offset) -> Self {
         let reign = Reign { epoch, writer: Some(writer) };

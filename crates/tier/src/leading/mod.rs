@@ -2,6 +2,7 @@
 
 mod expiry;
 mod gap;
+mod survey;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use shoal_storage::{Log, Store};
 
 use self::expiry::Expiry;
 pub use self::gap::Shortfall;
+use self::survey::Survey;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
@@ -39,6 +41,7 @@ pub struct Led {
     retention: Retention,
     uploads: Progress,
     expiry: Expiry,
+    survey: Survey,
     is_listing: bool,
 }
 
@@ -47,6 +50,8 @@ pub struct Led {
 pub struct Clock {
     pub reading_ms: i64,
     pub uptime_ms: i64,
+    /// What had been uploaded in all when this run first knew of the tier.
+    pub first_bytes: u64,
 }
 
 #[derive(Default)]
@@ -72,6 +77,7 @@ enum Purpose {
     Sweep(Tier),
     /// With the local start.
     Gap(Offset),
+    Survey,
 }
 
 impl Led {
@@ -83,6 +89,22 @@ impl Led {
     /// Whether the log starts beyond what is known to be in the store.
     pub fn has_gap(&self, log: &Log) -> bool {
         self.wanted.end < log.start()
+    }
+
+    fn needs_listing(&self, log: &Log) -> bool {
+        self.has_gap(log) || self.survey.has_work() || self.needs_sweep()
+    }
+
+    fn next_listing(&self, log: &Log) -> Option<(Purpose, Work)> {
+        let history = log.history_for(None);
+        if self.has_gap(log) && !self.survey.holds_up_uploads() {
+            let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
+            Some((Purpose::Gap(log.start()), work))
+        } else if matches!(self.survey, Survey::Over) {
+            Some((Purpose::Sweep(self.recorded), Work::Sweep(history, self.recorded.start)))
+        } else {
+            Some((Purpose::Survey, self.survey.work(history)?))
+        }
     }
 
     fn extend(&mut self, log: &Log, tier: Tier) {
@@ -127,15 +149,21 @@ impl Leading {
     ) {
         let (recorded, config) = (image.tiers.get(id).unwrap_or_default(), &topic.config);
         let retention = Retention { grace: image.settings().retention_grace, ..config.retention };
+        let reported = image.tiers.bad_objects_of(id);
+        let found = reported.iter().find_map(BadObject::set_aside_from);
         let led = self.led.entry(id).or_insert_with(|| {
             self.tenures += 1;
+            let epoch = topic.partitions[id.index as usize].epoch;
+            let folder = format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index);
+            let is_surveyed = clock.first_bytes < recorded.bytes || epoch == image.first_epochs.of(id.topic);
             Led {
-                epoch: topic.partitions[id.index as usize].epoch,
+                epoch,
                 tenure: self.tenures,
-                folder: format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index).into(),
+                survey: Survey::new(&folder, found, (!is_surveyed).then_some(recorded.end)),
+                folder: folder.into(),
                 recorded,
                 wanted: recorded,
-                bad_objects: image.tiers.bad_objects_of(id).to_vec(),
+                bad_objects: reported.iter().filter(|it| it.set_aside_from().is_none()).cloned().collect(),
                 clock,
                 retention,
                 uploads: Progress::default(),
@@ -149,8 +177,9 @@ impl Leading {
         (led.retention, led.recorded, led.wanted) = (retention, recorded, led.wanted.merged(recorded));
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
         led.uploads.configure(config);
+        led.survey.handle_recorded(&led.folder, found);
         // A proposal that was on its way may have raised an alarm that is over.
-        if led.bad_objects != image.tiers.bad_objects_of(id) {
+        if led.to_report() != reported {
             self.unrecorded.insert(id);
             self.has_news = true;
         }
@@ -191,14 +220,7 @@ impl Leading {
             else {
                 continue;
             };
-            let history = log.history_for(None);
-            let (purpose, work) = match led.has_gap(log) {
-                true => (
-                    Purpose::Gap(log.start()),
-                    Work::List { history, after: led.wanted.end, before: 0, time: None },
-                ),
-                false => (Purpose::Sweep(led.recorded), Work::Sweep(history, led.recorded.start)),
-            };
+            let Some((purpose, work)) = led.next_listing(log) else { continue };
             led.is_listing = true;
             self.listings
                 .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
@@ -210,14 +232,15 @@ impl Leading {
         self.bytes_not_uploaded = 0;
         for (&id, led) in &mut self.led {
             let log = store.log(id).expect("a leader's log is open");
-            if !led.is_listing && (led.has_gap(log) || led.needs_sweep()) {
+            if !led.is_listing && led.needs_listing(log) {
                 self.to_list.insert(id);
             }
             if led.has_gap(log) {
                 continue;
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
-            let upload_in = self.uploads.review(now, time, id, led, log);
+            let may_upload = !led.survey.holds_up_uploads();
+let upload_in = may_upload.then(|| self.uploads.review(now, time, id, led, log)).flatten();
             let mut replicas = image.partition(id).into_iter().flat_map(|it| it.brokers());
             let is_full = replicas.any(|broker| image.broker_state(broker) == Some(BrokerState::Full));
             let (expiry_in, clock_in) =
@@ -256,6 +279,14 @@ impl Leading {
                 led.close_gap(log, local_start, &listing);
                 self.note_change(id, time);
             }
+            (Purpose::Survey, Some(outcome)) | (_, Some(outcome @ Outcome::Lacking(_))) => {
+                let before = led.to_report();
+                led.survey.handle_outcome(outcome);
+                self.to_list.extend(led.needs_listing(log).then_some(id));
+                if led.to_report() != before {
+                    self.note_change(id, time);
+                }
+            }
             _ => _ = self.to_list.insert(id),
         }
         self.review_soon(now.at);
@@ -281,9 +312,9 @@ impl Leading {
                 return false;
             };
             let is_shown = led.recorded.merged(led.wanted) == led.recorded
-                && led.bad_objects == image.tiers.bad_objects_of(partition);
+                && led.to_report() == image.tiers.bad_objects_of(partition);
             if !is_shown {
-                let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.bad_objects.clone());
+                let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.to_report());
                 proposals.push(TierProposal { partition, epoch, tier, bad_objects });
             }
             !is_shown

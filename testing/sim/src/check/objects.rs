@@ -22,7 +22,7 @@ pub struct Key {
 }
 
 impl Key {
-    /// `None` for a marker.
+    /// `None` for a marker, a copy that was set aside, or its receipt.
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
         let (end, base) = name.split_once('.')?.0.split_once('-')?;
@@ -72,7 +72,10 @@ impl World {
     }
 
     pub fn check_deleted_object(&mut self, key: &str) {
-        let key = Key::parse(key).expect("no marker is deleted");
+        if key.contains(".copied/") {
+            return;
+        }
+        let key = Key::parse(key).expect("no marker is deleted, and nothing that was set aside");
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();

@@ -15,7 +15,7 @@ use shoal_metadata::{Image, Tiers, Topic};
 use shoal_records::Records;
 use shoal_storage::{SetAsideFile, Store};
 
-use super::Key;
+use super::TIME_TO_REPAIR;
 use super::audit::read;
 use super::ledger::RecordId;
 use crate::promise::broken;
@@ -137,14 +137,11 @@ impl Survivors {
         }
     }
 
-    fn is_in_the_store(&self, sim: &Sim, id: PartitionId, offset: Offset) -> bool {
-        sim.objects().iter().filter_map(|key| Key::parse(key)).any(|it| {
-            (it.topic, it.index) == (self.topic.uuid, id.index as i32) && (it.base..it.end).contains(&offset)
-        })
-    }
-
     pub async fn check(&self, sim: &Sim, demands: Demands) {
         self.await_removals(sim).await;
+        let is_copying = |id: &PartitionId| sim.image().tiers.bad_objects_of(*id).iter().any(|it| it.set_aside_from().is_some());
+        sim.expect(TIME_TO_REPAIR, "objects are set aside", || !self.acknowledged.keys().any(is_copying)).await;
+        let in_store = BTreeSet::from_iter(sim.set_aside_in_store().iter().flat_map(records_in));
         let image = sim.image();
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
         for (&id, acknowledged) in &self.acknowledged {
@@ -178,7 +175,7 @@ impl Survivors {
                 let is_only_in_the_store = || {
                     self.forgotten_moves.get(&id).is_some_and(|known| known <= offset)
                         && image.losses().open() > 0
-                        && self.is_in_the_store(sim, id, *offset)
+                        && in_store.contains(placed)
                 };
                 if *offset < uploaded && !is_only_in_the_store() && !sim.world().checks.has_taken_over {
                     broken!(Durability, "{what} had been uploaded, and is no longer served");

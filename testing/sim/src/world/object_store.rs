@@ -9,7 +9,7 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::BrokerId;
+use shoal_base::{Batch, BrokerId};
 use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
@@ -170,6 +170,14 @@ impl Sim {
     /// The keys of those that hold records.
     pub fn objects(&self) -> Vec<String> {
         self.world().bucket.objects.keys().filter(|key| Key::parse(key).is_some()).cloned().collect()
+    }
+
+    /// What an operator can read from the copies that have been set aside, each as far as it is sound.
+    pub fn set_aside_in_store(&self) -> Vec<Batch> {
+        let world = self.world();
+        let copies = world.bucket.objects.iter().filter(|(key, _)| key.contains("/set-aside/"));
+        let batches_in = |mut bytes: Bytes| std::iter::from_fn(move || Batch::split_from(&mut bytes).ok());
+        copies.flat_map(|(_, bytes)| batches_in(bytes.clone())).collect()
     }
 
     /// `None` takes it away. No object is harmed twice.

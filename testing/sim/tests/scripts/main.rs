@@ -17,6 +17,7 @@ mod deletion;
 mod floating;
 mod floods;
 mod follower_reads;
+mod forgotten_uploads;
 mod full_disks;
 mod going_on;
 mod histories;

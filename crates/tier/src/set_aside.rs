@@ -1,0 +1,64 @@
+//! The store's side of [a survey](crate::leading): finding the objects that a log is known to lack, and keeping copies of them.
+//!
+//! Only committed records are uploaded, so such an object may be the last copy of acknowledged ones. Its copy holds just its
+//! batches, as a broker's set-aside file does, and no broker ever reads or deletes it. Once the copy has been read back, a
+//! receipt in the topic's folder says so. An operator may therefore remove the copy at any time.
+
+use std::io;
+
+use shoal_base::{Offset, mark};
+use shoal_storage::History;
+
+use crate::job::{Failure, Outcome, Place};
+use crate::listing::PAGE;
+use crate::name::Name;
+
+const RECEIPT_TEXT: &str = "The object of this name has been copied to the folder set-aside.\n";
+
+impl Place<'_> {
+    /// Looks at the page of keys behind `after`, and copies one object at most.
+    pub fn survey(&self, history: &History, after: &str, may_copy: bool) -> Result<Outcome, Failure> {
+        let mut found = self.store.list(self.folder, after, PAGE.get())?;
+        let names = found.iter().filter_map(|(key, _)| Name::parse(self.folder, key));
+        Ok(match self.first_to_set_aside(history, names)? {
+            Some(name) if may_copy => {
+                self.set_aside(&name)?;
+                Outcome::Surveyed(name.key(self.folder))
+            }
+            Some(name) => Outcome::Lacking(name.base),
+            None if found.len() < PAGE.get() => self.find_marker().map(|()| Outcome::Finished)?,
+            None => Outcome::Surveyed(found.pop().expect("the page is full").0),
+        })
+    }
+
+    /// The history is a leader's, so its last reign goes on beyond its end.
+    pub fn first_to_set_aside(
+        &self,
+        history: &History,
+        names: impl Iterator<Item = Name>,
+    ) -> io::Result<Option<Name>> {
+        for name in names.filter(|name| name.last.is_some_and(|last| history.excludes(last, name.end))) {
+            match self.store.get(&self.receipt_of(&name), None) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(name)),
+                found => _ = found?,
+            }
+        }
+        Ok(None)
+    }
+
+    fn set_aside(&self, name: &Name) -> io::Result<()> {
+        let key = name.key(self.folder);
+        let (copy, mut batches) = (key.replacen('/', "/set-aside/", 1), self.store.get(&key, None)?);
+        batches.truncate(name.bytes as usize);
+        self.store.put(&copy, batches.clone())?;
+        if self.store.get(&copy, None)? != batches {
+            return Err(io::Error::other("a copy was not read back as it was written"));
+        }
+        mark!("tier: an object that the log lacks is set aside");
+        self.store.put(&self.receipt_of(name), RECEIPT_TEXT.into())
+    }
+
+    fn receipt_of(&self, name: &Name) -> String {
+        name.key(&format!("{}.copied", self.folder))
+    }
+}

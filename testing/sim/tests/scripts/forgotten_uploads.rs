@@ -1,0 +1,95 @@
+//! All metadata goes back to before a tiered partition moved, so its old replica goes on without the later uploads.
+
+use shoal_base::Offset;
+use shoal_metadata::Request;
+use shoal_sim::{Sim, StoreWeather, TopicPartition, secs};
+
+use crate::cast::*;
+use crate::restores::back_up;
+use crate::tiers::{await_trimming, tiered, with_store, write_and_trim};
+
+/// A has offsets 0 to 4, and B has uploaded and trimmed 5 to 9. Every broker is left down.
+async fn forget_a_move(sim: &Sim) -> TopicPartition {
+    let (partition, mut producer) = tiered(sim, &[A]).await;
+    write_and_trim(sim, &partition, &mut producer, 5).await;
+    let backups = back_up(sim);
+    sim.reassign(&partition, Some(&[B])).await.unwrap();
+    sim.expect(FAILOVER, "it has moved", || sim.leader_of(&partition) == Some(B)).await;
+    sim.crash(A);
+    write_and_trim(sim, &partition, &mut producer, 7).await;
+    write_and_trim(sim, &partition, &mut producer, 10).await;
+    sim.sleep(secs(2)).await;
+    blackout(sim);
+    sim.waive_all();
+    sim.restore_all_metadata(&backups);
+    partition
+}
+
+async fn go_on_without_b(sim: &Sim) {
+    sim.all_but(&[B]).into_iter().for_each(|broker| sim.start(broker));
+    sim.sleep(secs(8)).await;
+}
+
+async fn expect_them_set_aside(sim: &Sim) {
+    let offsets = || Vec::from_iter(sim.set_aside_in_store().iter().map(|it| it.header().base_offset()));
+    sim.expect(secs(30), "an alarm is raised", || sim.image().losses().open() > 0).await;
+    sim.expect(secs(30), "the copies are done", || sim.image().tiers.bad_objects.is_empty()).await;
+    assert_eq!(offsets(), Vec::from_iter(5..10 as Offset));
+}
+
+#[test]
+fn they_are_set_aside_with_one_alarm_although_nobody_remembers_them_and_nobody_writes() {
+    apart_on(with_store(8), async |sim| {
+        let partition = forget_a_move(sim).await;
+        go_on_without_b(sim).await;
+        expect_them_set_aside(sim).await;
+
+        sim.crash(A);
+        sim.start(A);
+        sim.sleep(secs(8)).await;
+        sim.scribble(&partition, 20).await;
+        await_trimming(sim, &partition, 25).await;
+        sim.delete_records(A, &partition, 25).await.unwrap();
+        sim.expect(FOR_GOOD, "the objects go", || sim.objects().is_empty()).await;
+        expect_them_set_aside(sim).await;
+        assert_eq!(sim.image().losses().raised, 1);
+    });
+}
+
+#[test]
+fn they_outlast_a_deletion_that_passes_them_while_the_store_is_away() {
+    apart_on(with_store(8), async |sim| {
+        let partition = forget_a_move(sim).await;
+        sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+        go_on_without_b(sim).await;
+        sim.scribble(&partition, 20).await;
+        sim.delete_records(A, &partition, 25).await.unwrap();
+        sim.crash(A);
+        sim.heal_store();
+        sim.start(A);
+        sim.expect(secs(30), "the objects go", || sim.objects().is_empty()).await;
+        expect_them_set_aside(sim).await;
+    });
+}
+
+#[test]
+fn a_leader_that_dies_before_the_alarm_or_amid_garbled_copies_leaves_both_to_the_next() {
+    for is_heard in [false, true] {
+        apart_on(with_store(8), async move |sim| {
+            let partition = forget_a_move(sim).await;
+            if is_heard {
+                sim.set_store_weather(StoreWeather { garbling: 1.0, ..StoreWeather::default() });
+            } else {
+                sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+            }
+            go_on_without_b(sim).await;
+            sim.scribble(&partition, 20).await;
+            sim.sleep(secs(3)).await;
+            sim.crash(A);
+            sim.lose_requests(A, |_| false);
+            sim.heal_store();
+            sim.start(A);
+            expect_them_set_aside(sim).await;
+        });
+    }
+}
