@@ -14,7 +14,7 @@ The script is `tiers::a_trimmed_log_speaks_for_the_uploads_that_old_metadata_doe
 
 **What it does not cover** is the seed itself. There the partition had moved to other brokers altogether, so the old metadata gave the election no reason to wait for them. To the old replicas that history is the same as a plain blackout.
 Only waiting for every broker of the cluster could tell the two apart. Without tiering, such records are set aside with an alarm. With it, the alarm is raised, and they stay in the object store.
-[The guide](../../docs/tiered-storage.md) now says so, and in just that case the check demands the alarm and the object, where it had demanded that they be served.
+They have since come to be [set aside there](../objects-set-aside.md).
 
 ## Two more, from seeds that only have disasters
 
@@ -24,7 +24,7 @@ Such seeds are few, so we ran a simulator that skips the storm, and always has a
 if its leader is known to lack records that it has trimmed. The script is `tiers::a_trimmed_log_of_a_replica_that_old_metadata_never_knew_raises_an_alarm`.
 Its first form raised false alarms, in seeds 180000589 and 180006613 at `85e01652`. A full follower deletes as far as its leader before it is compared, and a stale tail then looks trimmed. We first guessed at floors, and two scripts for that passed without the fix.
 A replica on record is now spared the alarm if the uploads on record explain its start (`tiers::a_deposed_leader_whose_uncommitted_tail_is_trimmed_raises_no_alarm`).
-So there is still no alarm if every such broker is made a replica again, and stays away until the new history has been uploaded past its log.
+So it raises none if it is made a replica again, and stays away until the new history has been uploaded past its log. The leader [has then raised one](../objects-set-aside.md).
 
 **An object that was found again cost the records behind it.** The leader took it up only as far as its local start, but recorded the reign of the object's last record for that offset. It then saw another reign there in its own log,
 took itself for reverted, and exited. Its successors set 32 committed records aside for the same reason. The reign now comes from the log. The model keeps no reign in its tier, so it could not show this.

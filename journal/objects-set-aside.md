@@ -1,0 +1,37 @@
+# Objects that a log lacks are set aside in the store
+
+## The problem
+
+All metadata goes back to before a tiered partition moved. Its old replicas go on from their own end, and use the offsets of the later uploads again. Without tiering, the brokers that they have forgotten set those records aside, with an alarm.
+With it they had trimmed them. So the objects were the last copy, no tool read them, and a sweep deleted them once the start had passed their offsets. The alarm depended on a forgotten broker's returning in time ([the bug](bugs/trimmed-log-is-not-heard.md)).
+
+We had called that a limit, since the old replicas cannot tell it from a plain blackout. That was a wrong guess. The store can: only committed records are uploaded, and each name has the reign of its last record.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A leader lists the store before its first write, and goes on behind what it finds | The records would be served. But after every blackout all writes would wait for the store, and those that were not uploaded would still be set aside. |
+| Spare no trimmed log its alarm | It was false for full followers, needs that broker, and keeps no record. |
+| Never delete such an object, and leave it where it is | Every sweep would list past it, and a log that later forgets its history could no longer tell. |
+| Move it away at once | A part of it may be the log's own only copy. And a deposed leader takes its successor's objects for such ones. |
+| Load it into a set-aside file | It may be terabytes, and a full disk could then not trim. |
+| Look only in the listing that each upload makes anyway | It costs no request, but an idle partition would never raise the alarm. |
+| **Look once, raise the alarm, and copy within the store** | Chosen. It deletes nothing that was not deleted before, so the model's rules stand as they are. |
+
+`tier/src/leading/survey.rs` has the rules. The alarm travels as a bad object without an end, so no stored or sent type changed. A controller of 0.3.0 shows it as missing offsets, and a leader of 0.3.0 copies nothing.
+
+We first meant to take the copy's presence for proof that it was done. A garbled copy would then have passed, and one that an operator had removed would have raised the alarm again. Hence the receipt.
+
+## What it costs
+
+A listing and a get for each partition that a run begins to lead before it has seen an upload there. So a new topic pays nothing, and nor does a failover among brokers that have been up since the last upload. After a restart, the first upload waits for those two requests.
+Expired objects of that partition stay while copies are made, one at a time.
+
+## What it does not see
+
+If every machine is reverted with its memory, the same run goes on in the same epoch. Its new objects then have the reign of the forgotten ones, and look like an upload that was sent again. That is [the rollback that nothing contradicts](../docs/guarantees.md), as far as names go. Comparing the contents of overlapping objects could show it, and is not built.
+
+## The tests
+
+The three scripts of `forgotten_uploads` each failed before, for want of an alarm. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.
