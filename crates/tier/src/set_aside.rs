@@ -6,7 +6,7 @@
 
 use std::io;
 
-use shoal_base::{Offset, mark};
+use shoal_base::mark;
 use shoal_storage::History;
 
 use crate::job::{Failure, Outcome, Place};

@@ -44,7 +44,7 @@ pub use clients::{
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};
-pub use seeds::{Failure, run_calm_seed, run_seed, run_seed_with, run_seeds};
+pub use seeds::{Failure, run_calm_seed, run_disaster_seed, run_seed, run_seed_with, run_seeds};
 pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use mimalloc::MiMalloc;
-use shoal_sim::{has_transactions, run_calm_seed, run_seed_with, run_seeds, traced};
+use shoal_sim::{has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, traced};
 use tracing::Level;
 
 #[global_allocator]
@@ -37,6 +37,9 @@ struct Args {
     /// Instead of faults, have ordinary weather, and fail on any reaction to it.
     #[arg(long)]
     calm: bool,
+    /// Instead of a storm, have an object store and a disaster.
+    #[arg(long, conflicts_with = "calm")]
+    disasters: bool,
     /// Only those of the seeds that have transactions.
     #[arg(long)]
     transactions: bool,
@@ -57,7 +60,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
-    let run_seed = if args.calm { run_calm_seed } else { run_seed_with };
+    let run_seed = if args.calm { run_calm_seed } else if args.disasters { run_disaster_seed } else { run_seed_with };
     let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
     let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));

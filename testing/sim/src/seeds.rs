@@ -14,18 +14,18 @@ use crate::{Report, Tally, chaos};
 pub struct Failure {
     pub seed: u64,
     pub brokers: Option<usize>,
-    pub is_calm: bool,
+    /// What chooses this kind of seed on the command line.
+    pub flag: &'static str,
     pub what: String,
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, brokers, is_calm, what } = self;
+        let Self { seed, brokers, flag, what } = self;
         let size = brokers.map(|count| format!(" --brokers {count}")).unwrap_or_default();
-        let calm = if *is_calm { " --calm" } else { "" };
         write!(
             f,
-            "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed}{size}{calm} --trace"
+            "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed}{size}{flag} --trace"
         )
     }
 }
@@ -41,15 +41,20 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
 
 /// With this many brokers, if not with the few that the seed draws.
 pub fn run_seed_with(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
-    run_caught(seed, brokers, false)
+    run_caught(seed, brokers, chaos::run, "")
 }
 
 /// A run of ordinary weather, which fails on any reaction.
 pub fn run_calm_seed(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
-    run_caught(seed, brokers, true)
+    run_caught(seed, brokers, chaos::calm::run, " --calm")
 }
 
-fn run_caught(seed: u64, brokers: Option<usize>, is_calm: bool) -> Result<Report, Failure> {
+/// A cluster with an object store, and a disaster without a storm before it.
+pub fn run_disaster_seed(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
+    run_caught(seed, brokers, chaos::run_disaster, " --disasters")
+}
+
+fn run_caught(seed: u64, brokers: Option<usize>, run: fn(u64, Option<usize>) -> Report, flag: &'static str) -> Result<Report, Failure> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -60,10 +65,9 @@ fn run_caught(seed: u64, brokers: Option<usize>, is_calm: bool) -> Result<Report
         }));
     });
     LAST_WORDS.set(Some(String::new()));
-    let run = if is_calm { chaos::calm::run } else { chaos::run };
     let outcome = panic::catch_unwind(|| run(seed, brokers));
     let what = LAST_WORDS.take().unwrap_or_default();
-    outcome.map_err(|_| Failure { seed, brokers, is_calm, what })
+    outcome.map_err(|_| Failure { seed, brokers, flag, what })
 }
 
 /// Returns whether the panic was in a seed.

@@ -57,6 +57,18 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     }
 }
 
+/// Few of the other seeds have both a tiered topic and a disaster.
+pub fn run_disaster(seed: u64, brokers: Option<usize>) -> Report {
+    let drawn = draw_setup(seed);
+    let brokers = brokers.unwrap_or(drawn.brokers);
+    Sim::run(Setup { brokers, has_object_store: true, versions: Versions::SUPPORTED, ..drawn }, async |sim| {
+        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+        sim.settle().await;
+        sim.expect(TIME_TO_REPAIR, "the store is marked", || sim.image().tiers.store.is_some()).await;
+        disaster::strike(&sim).await;
+    })
+}
+
 /// Their coordinators' partitions make these seeds several times slower than the others.
 pub fn has_transactions(seed: u64) -> bool {
     seed % 12 == 4

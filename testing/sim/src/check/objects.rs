@@ -17,7 +17,6 @@ const TIME_FOR_THE_STORE: Duration = secs(45);
 pub struct Key {
     pub topic: Uuid,
     pub index: i32,
-    pub base: Offset,
     pub end: Offset,
 }
 
@@ -25,11 +24,10 @@ impl Key {
     /// `None` for a marker, a copy that was set aside, or its receipt.
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
-        let (end, base) = name.split_once('.')?.0.split_once('-')?;
+        let (end, _) = name.split_once('.')?.0.split_once('-')?;
         Some(Self {
             topic: topic.parse().ok()?,
             index: index.parse().ok()?,
-            base: base.parse().ok()?,
             end: end.parse().ok()?,
         })
     }
