@@ -1,10 +1,11 @@
 # tiers-after-disasters
 
-**Status:** open, no time. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** A tiered topic has three gaps after disasters. If every broker's metadata goes back to before a move, later uploads are not served, and rarely no alarm says so. A log that has forgotten its history can serve records that an override gave up. If the store loses several objects in a row, spare objects with those records can expire early.
+**Found by:** reading, while mending [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), which has the conditions.
 
-**Met:** in rare faults.
+**How it showed.** Every broker's metadata went back to before a tiered partition moved. Its later uploads were not served, were deleted once the start had passed their offsets, and rarely no alarm said so.
 
-**Found by:** reading, while mending [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [leftovers-hide-an-object](leftovers-hide-an-object.md) and [stand-in-expires-early](stand-in-expires-early.md).
-Each of those has the conditions of one gap. None of the three has a test that is expected to fail.
+**The fix.** A leader finds such objects in the store, raises an alarm, and [sets them aside](../objects-set-aside.md). The scripts are in `forgotten_uploads`.
+
+It was one of three gaps. The others came from [leftovers-hide-an-object](leftovers-hide-an-object.md) and [stand-in-expires-early](stand-in-expires-early.md).

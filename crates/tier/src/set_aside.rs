@@ -6,7 +6,6 @@
 
 use std::io;
 
-use shoal_base::mark;
 use shoal_storage::History;
 
 use crate::job::{Failure, Outcome, Place};
@@ -54,7 +53,6 @@ impl Place<'_> {
         if self.store.get(&copy, None)? != batches {
             return Err(io::Error::other("a copy was not read back as it was written"));
         }
-        mark!("tier: an object that the log lacks is set aside");
         self.store.put(&self.receipt_of(name), RECEIPT_TEXT.into())
     }
 
