@@ -108,9 +108,7 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
     if known != bad_objects {
         note_setting_aside(draft, id, &known, &bad_objects);
         let mut unreadable = bad_objects.iter().filter(|it| it.set_aside_from().is_none());
-        if let Some(new) =
-            unreadable.find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end))
-        {
+        if let Some(new) = unreadable.find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end)) {
             let name = words::partitions(draft.image(), &[id]);
             draft.note_trouble(format!("in the object store, {new} in {name}"));
         }
@@ -122,8 +120,10 @@ fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], 
     let [before, after] = [before, after].map(|it| it.iter().find_map(BadObject::set_aside_from));
     let image = draft.image();
     let Some(topic) = image.topic(id.topic).filter(|_| before != after) else { return };
-    let (name, folder) =
-        (words::partitions(image, &[id]), format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index));
+    let (name, folder) = (
+        words::partitions(image, &[id]),
+        format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index),
+    );
     match after {
         Some(from) => draft.raise_loss(format!(
             "{name} lacks committed records that the object store has, from offset {from} or later; they are being set aside there, in the folder {folder}"

@@ -27,7 +27,7 @@ impl ObjectStore {
             tiered_topics: image.topics().filter(|it| it.config.tiering.is_enabled).count(),
             brokers_failing: Vec::new(),
             bad_objects: bad
-.filter(|(_, bad)| bad.set_aside_from().is_none())
+                .filter(|(_, bad)| bad.set_aside_from().is_none())
                 .map(|(id, bad)| format!("{bad} in {}", words::partitions(image, &[id])))
                 .collect(),
         };

@@ -60,7 +60,13 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
-    let run_seed = if args.calm { run_calm_seed } else if args.disasters { run_disaster_seed } else { run_seed_with };
+    let run_seed = if args.calm {
+        run_calm_seed
+    } else if args.disasters {
+        run_disaster_seed
+    } else {
+        run_seed_with
+    };
     let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
     let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));

@@ -54,7 +54,12 @@ pub fn run_disaster_seed(seed: u64, brokers: Option<usize>) -> Result<Report, Fa
     run_caught(seed, brokers, chaos::run_disaster, " --disasters")
 }
 
-fn run_caught(seed: u64, brokers: Option<usize>, run: fn(u64, Option<usize>) -> Report, flag: &'static str) -> Result<Report, Failure> {
+fn run_caught(
+    seed: u64,
+    brokers: Option<usize>,
+    run: fn(u64, Option<usize>) -> Report,
+    flag: &'static str,
+) -> Result<Report, Failure> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();

@@ -165,7 +165,8 @@ impl History {
 
     /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.
     pub fn excludes(&self, last: Reign, end: Offset) -> bool {
-        !before(&self.beginnings, end).is_empty() && end_of_reign(&self.beginnings, Offset::MAX, last) < Some(end)
+        !before(&self.beginnings, end).is_empty()
+            && end_of_reign(&self.beginnings, Offset::MAX, last) < Some(end)
     }
 
     /// What a log that ends here is to expect, once it leads.

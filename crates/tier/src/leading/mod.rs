@@ -240,7 +240,7 @@ impl Leading {
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
             let may_upload = !led.survey.holds_up_uploads();
-let upload_in = may_upload.then(|| self.uploads.review(now, time, id, led, log)).flatten();
+            let upload_in = may_upload.then(|| self.uploads.review(now, time, id, led, log)).flatten();
             let mut replicas = image.partition(id).into_iter().flat_map(|it| it.brokers());
             let is_full = replicas.any(|broker| image.broker_state(broker) == Some(BrokerState::Full));
             let (expiry_in, clock_in) =

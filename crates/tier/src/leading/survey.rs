@@ -28,7 +28,9 @@ impl Survey {
     /// `recorded` is the offset that the metadata shows as found, and `unsurveyed` the tier's end if nobody may have looked.
     pub fn new(folder: &str, recorded: Option<Offset>, unsurveyed: Option<Offset>) -> Self {
         match (recorded, unsurveyed) {
-            (Some(from), end) => Self::Copying(from, key_after(folder, end.map_or(from, |end| end.min(from)))),
+            (Some(from), end) => {
+                Self::Copying(from, key_after(folder, end.map_or(from, |end| end.min(from))))
+            }
             (None, Some(end)) => Self::Looking(key_after(folder, end)),
             (None, None) => Self::Over,
         }

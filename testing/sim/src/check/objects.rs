@@ -25,11 +25,7 @@ impl Key {
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
         let (end, _) = name.split_once('.')?.0.split_once('-')?;
-        Some(Self {
-            topic: topic.parse().ok()?,
-            index: index.parse().ok()?,
-            end: end.parse().ok()?,
-        })
+        Some(Self { topic: topic.parse().ok()?, index: index.parse().ok()?, end: end.parse().ok()? })
     }
 }
 

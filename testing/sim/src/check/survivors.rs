@@ -139,8 +139,11 @@ impl Survivors {
 
     pub async fn check(&self, sim: &Sim, demands: Demands) {
         self.await_removals(sim).await;
-        let is_copying = |id: &PartitionId| sim.image().tiers.bad_objects_of(*id).iter().any(|it| it.set_aside_from().is_some());
-        sim.expect(TIME_TO_REPAIR, "objects are set aside", || !self.acknowledged.keys().any(is_copying)).await;
+        let is_copying = |id: &PartitionId| {
+            sim.image().tiers.bad_objects_of(*id).iter().any(|it| it.set_aside_from().is_some())
+        };
+        sim.expect(TIME_TO_REPAIR, "objects are set aside", || !self.acknowledged.keys().any(is_copying))
+            .await;
         let in_store = BTreeSet::from_iter(sim.set_aside_in_store().iter().flat_map(records_in));
         let image = sim.image();
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
