@@ -73,6 +73,6 @@ impl Led {
             Survey::Found(from) | Survey::Copying(from, _) => Some(BadObject::to_set_aside(from)),
             Survey::Looking(_) | Survey::Over => None,
         };
-        found.into_iter().chain(self.bad_objects.iter().cloned()).collect()
+        found.into_iter().chain(self.bad_objects.iter().cloned()).take(BadObject::MOST).collect()
     }
 }
