@@ -1,5 +1,6 @@
 //! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use crate::{leading, reads, upkeep};
 
 /// No more are ever under way at once.
 pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
-const DELETED_AT_ONCE: usize = 1000;
+/// Stores list and delete no more in one request.
+const MOST_KEYS: usize = 1000;
 const MARKER_TEXT: &str =
     "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
@@ -52,6 +54,8 @@ pub(crate) enum Work {
     Blocks(Box<Name>, Vec<Block>, Offset),
     /// Deletes the objects that end by this offset, and lists the next.
     Sweep(History, Offset),
+    /// Adds up the sizes of the history's objects within these offsets.
+    Count(History, Range<Offset>),
     /// Deletes some of the folder's keys.
     Empty,
 }
@@ -66,6 +70,7 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
+    Bytes(u64),
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
@@ -119,8 +124,9 @@ impl Place<'_> {
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
             Work::Sweep(history, start) => return self.sweep(&history, start),
+            Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
             Work::Empty => {
-                let found = self.store.list(self.folder, "", DELETED_AT_ONCE)?;
+                let found = self.store.list(self.folder, "", MOST_KEYS)?;
                 if !found.is_empty() {
                     self.store.delete(&Vec::from_iter(found.into_iter().map(|(key, _)| key)))?;
                     return Ok(Outcome::Unfinished);
@@ -170,20 +176,32 @@ impl Place<'_> {
         Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
     }
 
-    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
-        let mut page = Listing { after, objects: Vec::new(), is_whole: false };
-        let mut last_key = key_after(self.folder, after);
-        loop {
-            let mut found = self.store.list(self.folder, &last_key, most)?;
-            for (key, bytes) in &found {
-                Name::parse(self.folder, key).into_iter().for_each(|name| page.push(history, name, *bytes));
+    /// Passes on each name, and whether its object has the size that it says. Returns the last key, if more may follow.
+    fn list_once(
+        &self,
+        after: &str,
+        most: usize,
+        mut each: impl FnMut(Name, bool),
+    ) -> io::Result<Option<String>> {
+        let mut found = self.store.list(self.folder, after, most)?;
+        for (key, bytes) in &found {
+            if let Some(name) = Name::parse(self.folder, key) {
+                each(name, name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes));
             }
-            page.is_whole = found.len() < most;
-            if page.is_enough_for(most) {
-                return Ok(page);
-            }
-            last_key = found.pop().expect("the page is full").0;
         }
+        let is_full = found.len() == most;
+        Ok(found.pop().filter(|_| is_full).map(|(key, _)| key))
+    }
+
+    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
+        let mut page = Listing { after, ..Listing::default() };
+        let mut last_key = Some(key_after(self.folder, after));
+        while let Some(key) = last_key.filter(|_| !page.is_enough_for(most)) {
+            last_key =
+                self.list_once(&key, most, |name, has_its_size| _ = page.push(history, name, has_its_size))?;
+            page.is_whole = last_key.is_none();
+        }
+        Ok(page.trace(history, most))
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.
@@ -195,6 +213,8 @@ impl Place<'_> {
         time: Option<i64>,
     ) -> Result<Listing, Failure> {
         let mut page = self.list(history, after, PAGE.get())?;
+        let traced = page.traced.take();
+        let history = traced.as_ref().unwrap_or(history);
         let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
         let last = page.chain().next_back().filter(|_| !page.is_whole).filter(is_early);
         if let Some(last) = last {
@@ -211,7 +231,24 @@ impl Place<'_> {
         if page.having(page.after).next().is_none() {
             self.find_marker()?;
         }
-        Ok(page)
+        Ok(Listing { traced, ..page })
+    }
+
+    /// Of objects that overlap, it takes those that prove the most.
+    fn count(&self, history: &History, offsets: Range<Offset>) -> Result<u64, Failure> {
+        let mut bytes_until = BTreeMap::from([(offsets.start, 0)]);
+        let mut last_key = Some(key_after(self.folder, offsets.start));
+        while let Some(key) = last_key {
+            last_key = self.list_once(&key, MOST_KEYS, |name, _| {
+                let until = |offset| bytes_until.range(..=offset).next_back().map(|(_, &bytes)| bytes);
+                let bytes = until(name.base).map(|it| name.bytes.saturating_add(it)).max(until(name.end));
+                if name.end <= name.agrees_until(history).min(offsets.end) {
+                    bytes_until.extend(bytes.map(|it| (name.end, it)));
+                }
+            })?;
+        }
+        self.find_marker()?;
+        Ok(bytes_until.into_values().max().unwrap_or(0))
     }
 
     fn sweep(&self, history: &History, start: Offset) -> Result<Outcome, Failure> {

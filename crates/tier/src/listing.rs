@@ -1,38 +1,38 @@
 //! One page of a partition's names, and which of them counts for an offset.
 //!
 //! Several may hold it: a deposed leader's upload may have arrived, and one that failed is made again. They differ only if
-//! the one is garbled, or is of records that the partition has since lost. Either way the right one was begun later.
+//! the one is garbled, and then the right one was begun later, or if it is of records that the partition has since lost.
+//! So an object counts only as far as it is known to be of the log's history. What the log has forgotten of that is traced
+//! back through the names, each of which tells how the object before it ended.
 
+use rustc_hash::FxHashMap;
 use shoal_base::{Offset, Threshold, mark, threshold};
-use shoal_storage::{History, Log};
+use shoal_storage::History;
 
 use crate::name::Name;
 
 pub const PAGE: Threshold<usize> = threshold!("tier: names in a page", 256, 32);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Listing {
     /// It has the first objects that end after this offset, in the order of their ends.
     pub after: Offset,
     pub objects: Vec<Listed>,
     pub is_whole: bool,
+    /// The log's history, if the names have added to it.
+    pub traced: Option<History>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Listed {
     pub name: Name,
+    /// How far it is of the log's history.
+    pub until: Offset,
     /// Whether its size is what its name says.
     pub has_its_size: bool,
     /// Whether it is of the log's history, and begins behind the last such object. Only these fill a page, since any number
     /// of others may sort before the object that replaces them.
     pub is_next: bool,
-}
-
-/// An object, as far as it is of the log's history.
-#[derive(Clone, Copy, Debug)]
-pub struct Holder {
-    pub object: Listed,
-    pub until: Offset,
 }
 
 impl Listing {
@@ -54,24 +54,66 @@ impl Listing {
         self.is_whole || self.chain().count() > names / 2
     }
 
-    pub fn push(&mut self, history: &History, name: Name, bytes: u64) {
-        let is_next = name.last.is_none_or(|last| name.base < history.agrees_until(last, name.end))
-            && self.chain().next_back().is_none_or(|it| it.name.end <= name.base);
-        let has_its_size = name.bytes.checked_add(name.index_bytes.into()) == Some(bytes);
-        self.objects.push(Listed { name, has_its_size, is_next });
+    /// Returns whether it [is the next](Listed::is_next).
+    pub fn push(&mut self, history: &History, name: Name, has_its_size: bool) -> bool {
+        let until = name.agrees_until(history);
+        let is_next = name.base < until && self.chain().next_back().is_none_or(|it| it.name.end <= name.base);
+        self.objects.push(Listed { name, until, has_its_size, is_next });
+        is_next
     }
 
-    pub fn holder_of(&self, log: &Log, offset: Offset) -> Option<Holder> {
-        let until = |name: Name| name.last.map_or(name.end, |last| log.agrees_until(last, name.end));
-        let holders = self.having(offset).map(|&object| Holder { object, until: until(object.name) });
+    /// Adds to the history what the names prove. If they do, the page is made again, of at most so many that count.
+    pub fn trace(self, history: &History, most: usize) -> Self {
+        let (mut history, mut has_grown) = (history.clone(), false);
+        for name in self.first_of_each_reign() {
+            if history.remembers_before(name.base) || name.agrees_until(&history) <= name.base {
+                continue;
+            }
+            let before = self.having(name.base - 1).filter(|it| name.counts_on_from(&it.name));
+            let mut reigns = before.map(|it| it.name.last);
+            // If objects of two histories ended alike, nothing tells which of them it followed.
+            if let Some(reign) = reigns.next().filter(|&first| reigns.all(|it| it == first)).flatten() {
+                has_grown |= history.recall(reign, name.base);
+            }
+        }
+        if !has_grown {
+            return self;
+        }
+        let (mut page, mut rest) = (Self { after: self.after, ..Self::default() }, self.objects.iter());
+        let mut counted = 0;
+        while counted < most
+            && let Some(it) = rest.next()
+        {
+            counted += usize::from(page.push(&history, it.name, it.has_its_size));
+        }
+        Self { is_whole: self.is_whole && rest.len() == 0, traced: Some(history), ..page }
+    }
+
+    /// Those that may follow an object of another reign, from the latest to the earliest.
+    fn first_of_each_reign(&self) -> Vec<Name> {
+        let mut first_ends = FxHashMap::default();
+        let is_first =
+            |it: &Name| it.base < *first_ends.entry(it.last).or_insert(it.end) && self.after < it.base;
+        let mut names = Vec::from_iter(self.objects.iter().map(|it| it.name).filter(is_first));
+        names.sort_by_key(|it| -it.base);
+        names
+    }
+
+    pub fn holder_of(&self, offset: Offset) -> Option<Listed> {
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
-        holders.filter(|it| offset < it.until).max_by_key(|it| it.object.name.upload)
+        self.having(offset).filter(|it| offset < it.until).max_by_key(|it| it.name.upload).copied()
     }
 
     /// Of any history.
     pub fn having(&self, offset: Offset) -> impl Iterator<Item = &Listed> {
         let later = &self.objects[self.objects.partition_point(|it| it.name.end <= offset)..];
         later.iter().filter(move |it| it.name.base <= offset)
+    }
+
+    /// For an offset without a holder.
+    pub fn next_held(&self, offset: Offset) -> Offset {
+        let later = self.objects.iter().filter(|it| (offset + 1..it.until).contains(&it.name.base));
+        later.map(|it| it.name.base).min().unwrap_or(Offset::MAX)
     }
 
     /// The next offset at which the objects that hold it are not the same.

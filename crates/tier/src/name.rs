@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, LeaderEpoch, Offset, crc32c_of_pieces, decode, encode};
-use shoal_storage::{Reign, Vintage};
+use shoal_storage::{History, Reign, Vintage};
 use uuid::Uuid;
 
 const FORMAT: u8 = 1;
@@ -29,6 +29,20 @@ pub struct Name {
 }
 
 impl Name {
+    /// How far its records are known to be of this history.
+    pub fn agrees_until(&self, history: &History) -> Offset {
+        self.last.map_or(self.end, |last| history.agrees_until(last, self.end))
+    }
+
+    /// Of all that the partition uploaded up to its end: the size, and the greatest timestamp.
+    pub fn totals(&self) -> (u64, i64) {
+        (self.bytes_before.saturating_add(self.bytes), self.max_timestamp_before.max(self.vintage.timestamp))
+    }
+
+    pub fn counts_on_from(&self, before: &Self) -> bool {
+        (self.bytes_before, self.max_timestamp_before) == before.totals()
+    }
+
     pub fn key(&self, folder: &str) -> String {
         let details = encode(&(FORMAT, self));
         let checksum = crc32c_of_pieces([folder.as_bytes(), &details].into_iter());

@@ -139,7 +139,7 @@ impl Tiering {
                 Remote::Passed
             }
             (Some((led, log)), _) if self.has_store => {
-                self.reads.look_up(&Place { now, id: query.id, folder: &led.folder, log }, query)
+                self.reads.look_up(&Place { now, id: query.id, led, log }, query)
             }
             _ => Remote::Unavailable,
         }
@@ -148,9 +148,8 @@ impl Tiering {
     /// Begins what a look-up is about to need, if the store has time. Returns whether that is here or on its way.
     pub fn load_ahead(&mut self, now: Moment, store: &Store, query: &Query) -> bool {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
-        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp)).is_some_and(
-            |(led, log)| self.reads.load_ahead(&Place { now, id: query.id, folder: &led.folder, log }, query),
-        )
+        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
+            .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
     }
 
     pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
@@ -233,10 +232,7 @@ impl Tiering {
         for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
             let log = store.log(id).expect("a leader's log is open");
             for bad in &led.bad_objects {
-                self.reads.test(
-                    &Place { now, id, folder: &led.folder, log },
-                    bad.offsets.start.max(led.wanted.start),
-                );
+                self.reads.test(&Place { now, id, led, log }, bad.offsets.start.max(led.wanted.start));
                 self.test_at = Some(now + TEST_AGAIN);
             }
         }

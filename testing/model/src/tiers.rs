@@ -25,8 +25,12 @@ pub enum Rule {
     DeletionAwaitsTheCommit,
     /// A leader whose log ends before the uploaded records do goes on from their end.
     LeaderGoesOnFromTheEnd,
-    /// An object counts only as far as the log has the epoch of its last record, if the log remembers that far back.
+    /// An object counts only as far as the log has the epoch of its last record.
     ObjectMustFitTheLog,
+    /// That holds where the log has forgotten its epochs too.
+    ForgottenEpochIsNoFit,
+    /// An object that counts vouches for the epoch of the one that it followed.
+    HistoryIsTraced,
     /// Of two objects with the same offset, the one that was begun later counts.
     LatestUploadCounts,
     /// If the log starts beyond the uploaded records, the store is searched for those between.
@@ -134,12 +138,29 @@ impl Tiers {
 
     /// Two logs agree as far as both have the records of one epoch.
     fn fitting_part(&self, it: &State, object: Object) -> Object {
-        if object.end <= it.known_from || !self.keeps(Rule::ObjectMustFitTheLog) {
+        let is_guessed = object.end <= it.known_from && !self.keeps(Rule::ForgottenEpochIsNoFit);
+        if is_guessed || !self.keeps(Rule::ObjectMustFitTheLog) {
             return object;
         }
-        let last = object.records[usize::from(object.end - 1)];
-        let shared = (it.known_from..object.end).rfind(|&at| it.records[usize::from(at)] == last);
-        Object { end: shared.map_or(0, |at| at + 1), ..object }
+        let last_of = |object: &Object| object.records[usize::from(object.end - 1)];
+        let mut known = it.records;
+        known[..usize::from(it.known_from)].fill(0);
+        // An epoch that is known at a later offset vouches for all before it.
+        let shared = |known: [u8; OFFSETS], object: &Object| {
+            known
+                .iter()
+                .rposition(|&epoch| epoch == last_of(object))
+                .map_or(0, |at| object.end.min(at as u8 + 1))
+        };
+        for base in (1..=it.known_from).rev().filter(|_| self.keeps(Rule::HistoryIsTraced)) {
+            // The totals in a name are taken to tell the objects of two histories apart.
+            let at = usize::from(base - 1);
+            let is_there =
+                |epoch| it.store.iter().any(|before| before.end == base && last_of(before) == epoch);
+            let mut next = it.store.iter().filter(|next| next.base == base && base < shared(known, next));
+            known[at] = next.next().map(|next| next.records[at]).filter(|&it| is_there(it)).unwrap_or(0);
+        }
+        Object { end: shared(known, &object), ..object }
     }
 
     fn object_at(&self, it: &State, offset: u8) -> Option<Object> {
@@ -162,7 +183,10 @@ impl Tiers {
 
     /// The offsets at which a consumer gets an error, though nothing excuses that.
     fn unexcused(&self, it: &State) -> impl Iterator<Item = u8> {
-        let is_missing = |at| it.forgotten.is_some_and(|(base, end)| (base..end).contains(&at));
+        // A missing object may also be the only one that could vouch for those before it.
+        let is_missing = |at| {
+            it.forgotten.is_some_and(|(base, end)| (base..end).contains(&at) || at < base.min(it.known_from))
+        };
         // After both disasters, the log may have lost every record by which it could tell that an object is of its history.
         let is_unrecognised = move |at: u8| {
             let has_the_record = |object: &&Object| {

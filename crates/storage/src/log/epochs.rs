@@ -15,7 +15,7 @@ use super::Log;
 const DELETED_KEPT: usize = 1000;
 
 /// One epoch of one run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reign {
     pub epoch: LeaderEpoch,
     /// Format 8 and earlier did not note it.
@@ -144,23 +144,35 @@ fn since(beginnings: &[Beginning], reign: Reign) -> Option<&[Beginning]> {
     beginnings.get(at).is_some_and(|it| it.reign == reign).then(|| &beginnings[at..])
 }
 
-/// Two logs agree as far as both have the records of one reign. One that does not remember so far back cannot object.
-fn agrees_until(beginnings: &[Beginning], our_end: Offset, last: Reign, end: Offset) -> Offset {
-    let reached = before(beginnings, our_end);
-    if end <= our_end && before(reached, end).is_empty() {
-        return end;
-    }
-    end_of_reign(reached, our_end, last).map_or(0, |ours| ours.min(end))
-}
-
 fn end_of_reign(reached: &[Beginning], end: Offset, reign: Reign) -> Option<Offset> {
     since(reached, reign).map(|it| it.get(1).map_or(end, |next| next.from))
 }
 
 impl History {
-    /// See [`Log::agrees_until`].
+    /// How far it is known to share the records that end at `end` with one of the reign `last`. Two logs agree as far as
+    /// both have the records of one reign.
     pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
-        agrees_until(&self.beginnings, self.end, last, end)
+        end_of_reign(before(&self.beginnings, self.end), self.end, last).map_or(0, |ours| ours.min(end))
+    }
+
+    /// Whether it says who wrote the record before this offset.
+    pub fn remembers_before(&self, end: Offset) -> bool {
+        !before(&self.beginnings, end).is_empty()
+    }
+
+    /// Adds a reign that is older than all it remembers, and whose records it shares up to `end`. Returns whether it did.
+    /// It then knows where its reigns end, but not where they begin, so no log may be given it.
+    pub fn recall(&mut self, reign: Reign, end: Offset) -> bool {
+        let is_later = |it: &&mut Beginning| reign.epoch < it.reign.epoch && end <= it.from;
+        let Some(first) = self.beginnings.first_mut().filter(is_later) else { return false };
+        first.from = end;
+        self.beginnings.insert(0, Beginning { reign, from: end - 1, first_batch: end - 1 });
+        true
+    }
+
+    /// [Recalls](Self::recall) the older reigns of another history of the same log.
+    pub fn recall_all(&mut self, other: &Self) {
+        other.beginnings.windows(2).rev().for_each(|pair| _ = self.recall(pair[0].reign, pair[1].from));
     }
 
     /// What a log that ends here is to expect, once it leads.
@@ -215,11 +227,6 @@ impl Log {
 
     pub fn end_of_reign(&self, reign: Reign) -> Option<Offset> {
         end_of_reign(self.reached(), self.end(), reign)
-    }
-
-    /// How far this log may share the records that end at `end`, with one of the reign `last`.
-    pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
-        agrees_until(&self.state.epochs.0, self.end(), last, end)
     }
 
     /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.

@@ -2,6 +2,9 @@
 //!
 //! A leader remembers only the oldest object. Once that has expired and the start has passed it, the listing that finds what
 //! to delete also shows the next. As everywhere, nothing goes by a setting that is no longer in force.
+//!
+//! A name says how many bytes came before its object, but as its own leader counted, who may have been deposed. So nothing
+//! goes by that. Before a leader lets its first object expire by size, it adds up the later ones, and then it counts along.
 
 use std::time::Duration;
 
@@ -10,18 +13,21 @@ use shoal_metadata::Tier;
 use shoal_storage::{Log, Vintage};
 
 use super::Led;
-use super::uploads::tier_up_to;
-use crate::listing::{Holder, Listing};
+use crate::listing::{Listed, Listing};
 
 /// What a change of leader may add to the life of an idle partition's objects: this part of it, within these bounds.
 const UNRECORDED_SHARE: u32 = 32;
 const UNRECORDED: (Duration, Duration) = (Duration::from_secs(2), Duration::from_hours(6));
 
+type Count = (Offset, u64);
+
 #[derive(Default)]
 pub struct Expiry {
     /// The offsets on record when the last sweep began. No object before them is left.
     swept: (Offset, Offset),
-    oldest: Option<Holder>,
+    oldest: Option<Listed>,
+    /// An offset, and the most of the tier's bytes that can lie before it.
+    pub counted: Option<Count>,
     /// A new start, and the uptime at which it was found.
     found: Option<(Offset, i64)>,
 }
@@ -37,6 +43,17 @@ impl Expiry {
 
     fn find(&mut self, start: Offset, time: ClusterTime) {
         self.found.get_or_insert((start, time.uptime_ms));
+    }
+}
+
+/// The count at the end of an object that begins or ends where this one stands.
+fn count_past(count: Option<Count>, holder: &Listed) -> Option<Count> {
+    match count? {
+        (offset, _) if offset == holder.until => count,
+        (offset, bytes) if offset == holder.name.base => {
+            Some((holder.until, bytes.saturating_add(holder.name.bytes)))
+        }
+        _ => None,
     }
 }
 
@@ -59,43 +76,54 @@ impl Led {
         }
     }
 
-    /// `None` if only a change of the limits or more records can make it expire.
-    fn time_left(&self, log: &Log, time: ClusterTime, holder: &Holder) -> Option<Duration> {
-        let (retention, name) = (self.limits()?, &holder.object.name);
-        let later_bytes = || {
-            self.wanted.bytes.saturating_sub(tier_up_to(name).bytes)
-                + log.least_committed_bytes_after(self.wanted.end)
-        };
-        match retention.max_bytes {
-            Some(most) if later_bytes() >= most => Some(Duration::ZERO),
-            _ => retention.max_age.map(|age| name.vintage.time_until(age, &retention, self.time(time))),
-        }
+    /// Whether the limit is reached without so many of the tier's bytes.
+    fn can_spare(&self, log: &Log, bytes: u64) -> bool {
+        let later =
+            || self.wanted.bytes.saturating_sub(bytes) + log.least_committed_bytes_after(self.wanted.end);
+        self.limits().and_then(|it| it.max_bytes).is_some_and(|most| later() >= most)
     }
 
-    /// By the word of the object that holds the offset, or nothing if there is none.
-    fn bytes_before(&self, log: &Log, listing: &Listing, offset: Offset) -> u64 {
-        match listing.holder_of(log, offset).map(|it| it.object.name) {
-            _ if offset == self.wanted.end => self.wanted.bytes,
-            Some(name) if name.base == offset => name.bytes_before,
-            name => name.map_or(0, |it| tier_up_to(&it).bytes),
+    /// The end of the oldest object, if only its own name says that it is too much.
+    pub(super) fn offset_to_count_from(&self, log: &Log) -> Option<Offset> {
+        let oldest =
+            self.expiry.oldest.filter(|it| self.wanted.start < it.until && !self.expiry.is_found())?;
+        let is_unsure = count_past(self.expiry.counted, &oldest).is_none();
+        (is_unsure && self.can_spare(log, oldest.name.totals().0)).then_some(oldest.until)
+    }
+
+    /// `None` if only a change of the limits, a count or more records can make it expire.
+    fn time_left(
+        &self,
+        log: &Log,
+        time: ClusterTime,
+        holder: &Listed,
+        count: Option<Count>,
+    ) -> Option<Duration> {
+        let retention = self.limits()?;
+        match count {
+            Some((_, bytes)) if self.can_spare(log, bytes) => Some(Duration::ZERO),
+            _ => {
+                retention.max_age.map(|age| holder.name.vintage.time_until(age, &retention, self.time(time)))
+            }
         }
     }
 
     pub(super) fn handle_sweep(&mut self, log: &Log, time: ClusterTime, recorded: Tier, listing: &Listing) {
         (self.expiry.swept, self.expiry.oldest) = ((recorded.start, recorded.end), None);
-        let (mut offset, mut expired) = (self.wanted.start, self.wanted.start);
+        let (mut offset, mut expired, mut count) =
+            (self.wanted.start, self.wanted.start, self.expiry.counted);
         while offset < recorded.end.min(listing.reach()) {
             // A missing object goes with the next one that expires.
-            let Some(holder) = listing.holder_of(log, offset) else {
-                offset = listing.next_boundary(offset);
+            let Some(holder) = listing.holder_of(offset) else {
+                offset = listing.next_held(offset);
                 continue;
             };
-            let mut holder = Holder { until: holder.until.min(self.wanted.end), ..holder };
-            // It may stand in for a missing object, and be of a deposed leader that had counted fewer bytes before it.
-            let (counted, name) = (self.bytes_before(log, listing, holder.until), &mut holder.object.name);
-            name.bytes_before = name.bytes_before.max(counted.saturating_sub(name.bytes));
+            let holder = Listed { until: holder.until.min(self.wanted.end), ..holder };
             self.expiry.oldest.get_or_insert(holder);
-            if self.time_left(log, time, &holder) != Some(Duration::ZERO) {
+            count = count_past(count, &holder);
+            // One that exceeds the name's has met a missing object. That may be put back, so the next sweep counts again.
+            self.expiry.counted = count.filter(|it| it.1 <= holder.name.totals().0).or(self.expiry.counted);
+            if self.time_left(log, time, &holder, count) != Some(Duration::ZERO) {
                 break;
             }
             (offset, expired) = (holder.until, holder.until);
@@ -109,7 +137,8 @@ impl Led {
     pub(super) fn review_expiry(&mut self, log: &Log, is_full: bool, time: ClusterTime) -> Option<Duration> {
         let mut retention = self.limits()?;
         let oldest = self.expiry.oldest.filter(|it| self.wanted.start < it.until);
-        let oldest_left = oldest.and_then(|it| self.time_left(log, time, &it));
+        let oldest_left =
+            oldest.and_then(|it| self.time_left(log, time, &it, count_past(self.expiry.counted, &it)));
         let mut start = oldest.filter(|_| oldest_left == Some(Duration::ZERO)).map_or(0, |it| it.until);
         // The local records need no store to expire, but those that only the store has must be old enough too.
         let mut remote_left = None;

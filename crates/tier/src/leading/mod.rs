@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 use shoal_metadata::{BadObject, BrokerState, Image, Tier, TierProposal, Topic};
-use shoal_storage::{Log, Store};
+use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
 pub use self::gap::Shortfall;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
+use crate::listing::Listing;
 use crate::name::topic_folder;
 use crate::reads::Finding;
 
@@ -40,6 +41,8 @@ pub struct Led {
     uploads: Progress,
     expiry: Expiry,
     is_listing: bool,
+    /// What names have shown of the reigns that the log has forgotten.
+    traced: Option<Box<History>>,
 }
 
 /// A reading of a tier's clock, and this broker's uptime when it first knew of that.
@@ -72,6 +75,8 @@ enum Purpose {
     Sweep(Tier),
     /// With the local start.
     Gap(Offset),
+    /// With the offset from which it counts, and the tier's bytes where it stops.
+    Count(Offset, u64),
 }
 
 impl Led {
@@ -83,6 +88,12 @@ impl Led {
     /// Whether the log starts beyond what is known to be in the store.
     pub fn has_gap(&self, log: &Log) -> bool {
         self.wanted.end < log.start()
+    }
+
+    pub fn history(&self, log: &Log) -> History {
+        let mut history = log.history_for(None);
+        self.traced.iter().for_each(|it| history.recall_all(it));
+        history
     }
 
     fn extend(&mut self, log: &Log, tier: Tier) {
@@ -103,6 +114,10 @@ impl Led {
                     tracing::error!("in the folder {} of the object store, {bad}", self.folder);
                     self.bad_objects.push(BadObject { offsets, ..bad });
                 }
+            }
+            Finding::Traced(mut history) => {
+                self.traced.iter().for_each(|it| history.recall_all(it));
+                self.traced = Some(history.into());
             }
             Finding::Sound(offsets, object_end) => {
                 let first = |it: &BadObject| it.offsets.start.max(self.wanted.start);
@@ -141,6 +156,7 @@ impl Leading {
                 uploads: Progress::default(),
                 expiry: Expiry::default(),
                 is_listing: false,
+                traced: None,
             }
         });
         if led.retention != retention {
@@ -191,13 +207,16 @@ impl Leading {
             else {
                 continue;
             };
-            let history = log.history_for(None);
-            let (purpose, work) = match led.has_gap(log) {
-                true => (
+            let history = led.history(log);
+            let (purpose, work) = match led.offset_to_count_from(log) {
+                _ if led.has_gap(log) => (
                     Purpose::Gap(log.start()),
                     Work::List { history, after: led.wanted.end, before: 0, time: None },
                 ),
-                false => (Purpose::Sweep(led.recorded), Work::Sweep(history, led.recorded.start)),
+                Some(from) if !led.needs_sweep() => {
+                    (Purpose::Count(from, led.wanted.bytes), Work::Count(history, from..led.wanted.end))
+                }
+                _ => (Purpose::Sweep(led.recorded), Work::Sweep(history, led.recorded.start)),
             };
             led.is_listing = true;
             self.listings
@@ -210,7 +229,9 @@ impl Leading {
         self.bytes_not_uploaded = 0;
         for (&id, led) in &mut self.led {
             let log = store.log(id).expect("a leader's log is open");
-            if !led.is_listing && (led.has_gap(log) || led.needs_sweep()) {
+            if !led.is_listing
+                && (led.has_gap(log) || led.needs_sweep() || led.offset_to_count_from(log).is_some())
+            {
                 self.to_list.insert(id);
             }
             if led.has_gap(log) {
@@ -247,13 +268,22 @@ impl Leading {
         };
         let time = store.timekeeper().time(now);
         led.is_listing = false;
+        if let Some(Outcome::Listing(Listing { traced: Some(history), .. })) = &outcome {
+            led.note(Finding::Traced(history.clone()));
+        }
         match (purpose, outcome) {
             (Purpose::Sweep(recorded), Some(Outcome::Listing(listing))) => {
                 led.handle_sweep(log, time, recorded, &listing);
                 self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+                self.to_list.extend(led.offset_to_count_from(log).map(|_| id));
+            }
+            (Purpose::Count(from, total), Some(Outcome::Bytes(bytes))) => {
+                led.expiry.counted = Some((from, total.saturating_sub(bytes)));
+                self.to_list.insert(id);
             }
             (Purpose::Gap(local_start), Some(Outcome::Listing(listing))) => {
                 led.close_gap(log, local_start, &listing);
+                led.expiry.counted = None;
                 self.note_change(id, time);
             }
             _ => _ = self.to_list.insert(id),

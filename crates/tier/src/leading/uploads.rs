@@ -86,11 +86,12 @@ impl Led {
 }
 
 pub fn tier_up_to(name: &Name) -> Tier {
+    let (bytes, max_timestamp) = name.totals();
     Tier {
         end: name.end,
         last: name.last.map(|it| (it.epoch, it.writer)),
-        bytes: name.bytes_before.saturating_add(name.bytes),
-        max_timestamp: name.max_timestamp_before.max(name.vintage.timestamp),
+        bytes,
+        max_timestamp,
         ..Tier::default()
     }
 }

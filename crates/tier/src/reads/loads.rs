@@ -40,6 +40,7 @@ pub enum Finding {
     Bad(BadObject),
     /// These offsets were read, from an object that ends at the other.
     Sound(Range<Offset>, Offset),
+    Traced(History),
 }
 
 #[derive(Clone, Copy)]
@@ -146,7 +147,8 @@ impl Loads {
         };
         self.failing.remove(&id);
         match (load.what, outcome) {
-            (What::Listing(before, ..), Outcome::Listing(listing)) => {
+            (What::Listing(before, ..), Outcome::Listing(mut listing)) => {
+                self.findings.extend(listing.traced.take().map(|it| (id, Finding::Traced(it))));
                 let offsets = listing.after..listing.reach().min(before).max(listing.after + 1);
                 cache.insert(now, id, offsets, Cached::Listing(listing.into()));
             }

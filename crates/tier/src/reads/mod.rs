@@ -20,6 +20,7 @@ pub use self::loads::Finding;
 use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
 use crate::lanes::Lanes;
+use crate::leading::Led;
 use crate::listing::Listing;
 use crate::name::Name;
 
@@ -65,7 +66,7 @@ struct Stream {
 pub struct Place<'a> {
     pub now: Moment,
     pub id: PartitionId,
-    pub folder: &'a Arc<str>,
+    pub led: &'a Led,
     pub log: &'a Log,
 }
 
@@ -182,7 +183,7 @@ impl Reads {
             _ => Step::Needs(
                 place.load(
                     offset..offset + 1,
-                    What::Listing(place.log.start(), None, place.log.history_for(None)),
+                    What::Listing(place.log.start(), None, place.led.history(place.log)),
                 ),
                 0,
             ),
@@ -198,7 +199,7 @@ impl Reads {
 
     /// A bisection brings a page from further on.
     fn bisected_until(&mut self, place: &Place<'_>, offset: Offset, time: i64) -> Option<Offset> {
-        let skip = |listing: &Arc<Listing>| early_until(place, listing, listing.after + 1, time);
+        let skip = |listing: &Arc<Listing>| early_until(listing, listing.after + 1, time);
         self.cache.listings_of(place.id).filter_map(skip).filter(|&until| offset < until).max()
     }
 
@@ -211,23 +212,23 @@ impl Reads {
     ) -> Step {
         let offset = offsets.start;
         if let Some(until) =
-            time.and_then(|time| early_until(place, listing, offsets.end, time)).filter(|&it| offset < it)
+            time.and_then(|time| early_until(listing, offsets.end, time)).filter(|&it| offset < it)
         {
             return Step::Skip(until);
         }
-        let (end, is_missing) = match listing.holder_of(place.log, offset) {
-            Some(holder) if Some(holder.object.name.vintage.timestamp) < time => {
+        let (end, is_missing) = match listing.holder_of(offset) {
+            Some(holder) if Some(holder.name.vintage.timestamp) < time => {
                 return Step::Skip(holder.until);
             }
-            Some(holder) if holder.object.has_its_size => {
-                let name = holder.object.name;
+            Some(holder) if holder.has_its_size => {
+                let name = holder.name;
                 return Step::Needs(
                     place.load(offset..holder.until, What::Index(name.into())),
                     name.bytes as usize,
                 );
             }
             Some(holder) => (holder.until, false),
-            None => (listing.next_boundary(offset).min(offsets.end), true),
+            None => (listing.next_held(offset).min(offsets.end), true),
         };
         self.loads.note_bad(
             place.now,
@@ -359,15 +360,15 @@ impl Reads {
 
 impl Place<'_> {
     fn load(&self, offsets: Range<Offset>, what: What) -> Load {
-        Load { id: self.id, folder: Arc::clone(self.folder), offsets, what }
+        Load { id: self.id, folder: Arc::clone(&self.led.folder), offsets, what }
     }
 }
 
 /// How far the page shows that no record is as late as this, by its objects that begin before `reach`.
-fn early_until(place: &Place<'_>, listing: &Listing, reach: Offset, time: i64) -> Option<Offset> {
+fn early_until(listing: &Listing, reach: Offset, time: i64) -> Option<Offset> {
     let counts = |name: &Name| {
         (listing.after..reach).contains(&name.base)
-            && listing.holder_of(place.log, name.base).is_some_and(|it| it.object.name == *name)
+            && listing.holder_of(name.base).is_some_and(|it| it.name == *name)
     };
     let mut names = listing.objects.iter().map(|it| &it.name);
     names.rfind(|name| name.max_timestamp_before < time && counts(name)).map(|name| name.base)

@@ -43,6 +43,7 @@ mod slowest_waits;
 mod stalls;
 mod starvation;
 mod tiers;
+mod tiers_leftovers;
 mod transactions;
 mod transfers;
 mod upgrades;

@@ -7,23 +7,23 @@ use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, s
 use crate::cast::*;
 use crate::restores::back_up;
 
-const JOBS: &str = "tier: jobs";
+pub const JOBS: &str = "tier: jobs";
 const CHECKED: &str = "clients: look-ups by time checked";
 const TIERED: [(&str, &str); 3] =
     [("remote.storage.enable", "true"), ("local.retention.ms", "0"), ("retention.ms", "-1")];
 
-fn with_store(brokers: usize) -> Setup {
+pub fn with_store(brokers: usize) -> Setup {
     Setup { has_object_store: true, ..Setup::of(brokers) }
 }
 
-async fn tiered(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
+pub async fn tiered(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
     sim.expect(secs(5), "the store is marked", || sim.image().tiers.store.is_some()).await;
     let partition = sim.create_partition_with("t", replicas, &TIERED).await;
     let producer = sim.producer(&partition).await;
     (partition, producer)
 }
 
-fn tier_of(sim: &Sim) -> Tier {
+pub fn tier_of(sim: &Sim) -> Tier {
     let image = sim.image();
     image
         .topic_named("t")
@@ -31,18 +31,18 @@ fn tier_of(sim: &Sim) -> Tier {
         .map_or_else(Tier::default, |it| it.1)
 }
 
-async fn write_and_trim(sim: &Sim, partition: &TopicPartition, producer: &mut Producer, end: Offset) {
+pub async fn write_and_trim(sim: &Sim, partition: &TopicPartition, producer: &mut Producer, end: Offset) {
     while producer.write().await + 1 < end {}
     await_trimming(sim, partition, end).await;
 }
 
-async fn await_trimming(sim: &Sim, partition: &TopicPartition, end: Offset) {
+pub async fn await_trimming(sim: &Sim, partition: &TopicPartition, end: Offset) {
     let holders = Vec::from_iter(sim.state_of(partition).unwrap().brokers());
     let is_trimmed = |&it: &BrokerId| sim.log_of(it, partition).is_some_and(|log| log.start == end);
     sim.expect(secs(30), "the local copies go", || holders.iter().all(is_trimmed)).await;
 }
 
-async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
+pub async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
     [A, B, C].into_iter().for_each(|it| sim.wipe(it, &[Drive::Logs]));
     sim.heal();
     sim.sleep(secs(8)).await;
