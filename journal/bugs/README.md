@@ -170,9 +170,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [needless-hang-ups](needless-hang-ups.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [other-clients-wait](other-clients-wait.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md).
 
-## Limits that no broker can lift (15)
+## Limits that no broker can lift (16)
 
-- **Lost data:** [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](kafkajs-skips-records.md),
+- **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [lone-voter-forks](lone-voter-forks.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).

@@ -19,5 +19,4 @@ A search by time now bisects by those objects only, where it had believed any na
 | Cut new objects so that they sort early | One batch may span any number of leftovers. |
 | List on whenever an offset seems to be missing | An object that really is missing would cost a listing of the whole folder, every 3 s. |
 
-**What it does not cover.** A log that has forgotten its history, after a second loss of every copy or 1,000 later epochs, cannot tell the leftovers of an override. If over 128 of them lie within one object, it serves those.
-They hold the records that were acknowledged at those offsets before the override, after which nothing is promised.
+**What it did not cover** was a log that has forgotten its history: see [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md).

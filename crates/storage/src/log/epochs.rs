@@ -120,10 +120,6 @@ impl Epochs {
         self.0.last_mut().into_iter().for_each(|last| last.first_batch = last.first_batch.min(to));
     }
 
-    pub fn raise_start(&mut self, start: Offset) {
-        self.forget_deleted(start, DELETED_KEPT);
-    }
-
     fn forget_deleted(&mut self, start: Offset, kept: usize) {
         self.0.drain(..deleted(&self.0, start).saturating_sub(kept));
     }
@@ -254,6 +250,11 @@ impl Log {
             earliest,
             latest: unknown.map_or(earliest, |it| it.first_batch.min(other.end).max(earliest)),
         }
+    }
+
+    /// A replay of the WAL must not do this, since it cannot know what an object store still has.
+    pub(crate) fn forget_old_reigns(&mut self) {
+        self.state.epochs.forget_deleted(self.kept_from().min(self.start()), DELETED_KEPT);
     }
 
     fn reached(&self) -> &[Beginning] {

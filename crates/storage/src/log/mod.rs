@@ -450,7 +450,6 @@ impl Log {
     fn raise_start(&mut self, start: Offset) -> Vec<Segment> {
         let state = &mut self.state;
         (state.start, state.committed) = (start, state.committed.max(start));
-        state.epochs.raise_start(start);
         state.transactions.commit(start);
         state.transactions.forget_aborted(start);
         state.arrivals.forget_until(start);

@@ -106,6 +106,7 @@ impl Store {
     pub fn raise_start(&mut self, id: PartitionId, floor: Offset) {
         if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
             self.record(id, Change::RaiseStart(floor.min(log.end())));
+            self.logs.get_mut(&id).into_iter().for_each(|log| log.forget_old_reigns());
         }
     }
 

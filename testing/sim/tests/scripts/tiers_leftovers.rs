@@ -88,6 +88,12 @@ fn a_log_without_its_history_finds_the_objects_of_all_earlier_leaders() {
         sim.waive("t");
         lose_every_log(sim, &partition).await;
         assert_eq!(sim.within(secs(8), "a replay", sim.fetch_remote_batches(&partition)).await, before);
+
+        // Within one leader's records, a missing object hides no other.
+        change_leader(sim, &partition).await;
+        sim.harm_object(&sim.objects()[80], |_| None);
+        assert_eq!(replay(sim, &partition).await, None);
+        assert_eq!(sim.image().tiers.bad_objects.get_min().unwrap().1[0].offsets, 80..81);
     });
 }
 
