@@ -8,4 +8,4 @@
 
 **The fix.** A leader finds such objects in the store, raises an alarm, and [sets them aside](../objects-set-aside.md). The scripts are in `forgotten_uploads`.
 
-It was one of three gaps. The others came from [leftovers-hide-an-object](leftovers-hide-an-object.md) and [stand-in-expires-early](stand-in-expires-early.md).
+It was one of three gaps. The others are in [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md) and [stand-in-expires-early](stand-in-expires-early.md#several-in-a-row).

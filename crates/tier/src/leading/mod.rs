@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 use shoal_metadata::{BadObject, BrokerState, Image, Tier, TierProposal, Topic};
-use shoal_storage::{Log, Store};
+use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
 pub use self::gap::Shortfall;
@@ -19,6 +19,7 @@ use self::survey::Survey;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
+use crate::listing::Listing;
 use crate::name::topic_folder;
 use crate::reads::Finding;
 
@@ -43,6 +44,8 @@ pub struct Led {
     expiry: Expiry,
     survey: Survey,
     is_listing: bool,
+    /// What names have shown of the reigns that the log has forgotten.
+    traced: Option<Box<History>>,
 }
 
 /// A reading of a tier's clock, and this broker's uptime when it first knew of that.
@@ -78,6 +81,8 @@ enum Purpose {
     /// With the local start.
     Gap(Offset),
     Survey,
+    /// With the offset from which it counts, and the tier's bytes where it stops.
+    Count(Offset, u64),
 }
 
 impl Led {
@@ -92,19 +97,31 @@ impl Led {
     }
 
     fn needs_listing(&self, log: &Log) -> bool {
-        self.has_gap(log) || self.survey.has_work() || self.needs_sweep()
+        self.has_gap(log)
+            || self.survey.has_work()
+            || self.needs_sweep()
+            || self.offset_to_count_from(log).is_some()
     }
 
     fn next_listing(&self, log: &Log) -> Option<(Purpose, Work)> {
-        let history = log.history_for(None);
+        let history = self.history(log);
         if self.has_gap(log) && !self.survey.holds_up_uploads() {
             let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
             Some((Purpose::Gap(log.start()), work))
-        } else if matches!(self.survey, Survey::Over) {
-            Some((Purpose::Sweep(self.recorded), Work::Sweep(history, self.recorded.start)))
+        } else if !matches!(self.survey, Survey::Over) {
+            Some((Purpose::Survey, self.survey.work(log.history_for(None))?))
+        } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
+            Some((Purpose::Count(from, self.wanted.bytes), Work::Count(history, from..self.wanted.end)))
         } else {
-            Some((Purpose::Survey, self.survey.work(history)?))
+            let work = Work::Sweep { history, remembered: log.history_for(None), start: self.recorded.start };
+            Some((Purpose::Sweep(self.recorded), work))
         }
+    }
+
+    pub fn history(&self, log: &Log) -> History {
+        let mut history = log.history_for(None);
+        self.traced.iter().for_each(|it| history.recall_all(it));
+        history
     }
 
     fn extend(&mut self, log: &Log, tier: Tier) {
@@ -125,6 +142,10 @@ impl Led {
                     tracing::error!("in the folder {} of the object store, {bad}", self.folder);
                     self.bad_objects.push(BadObject { offsets, ..bad });
                 }
+            }
+            Finding::Traced(mut history) => {
+                self.traced.iter().for_each(|it| history.recall_all(it));
+                self.traced = Some(history.into());
             }
             Finding::Sound(offsets, object_end) => {
                 let first = |it: &BadObject| it.offsets.start.max(self.wanted.start);
@@ -169,6 +190,7 @@ impl Leading {
                 uploads: Progress::default(),
                 expiry: Expiry::default(),
                 is_listing: false,
+                traced: None,
             }
         });
         if led.retention != retention {
@@ -270,13 +292,22 @@ impl Leading {
         };
         let time = store.timekeeper().time(now);
         led.is_listing = false;
+        if let Some(Outcome::Listing(Listing { traced: Some(history), .. })) = &outcome {
+            led.note(Finding::Traced(history.clone()));
+        }
         match (purpose, outcome) {
             (Purpose::Sweep(recorded), Some(Outcome::Listing(listing))) => {
                 led.handle_sweep(log, time, recorded, &listing);
                 self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+                self.to_list.extend(led.offset_to_count_from(log).map(|_| id));
+            }
+            (Purpose::Count(from, total), Some(Outcome::Bytes(bytes))) => {
+                led.expiry.counted = Some((from, total.saturating_sub(bytes)));
+                self.to_list.insert(id);
             }
             (Purpose::Gap(local_start), Some(Outcome::Listing(listing))) => {
                 led.close_gap(log, local_start, &listing);
+                led.expiry.counted = None;
                 self.note_change(id, time);
             }
             (Purpose::Survey, Some(outcome)) | (_, Some(outcome @ Outcome::Lacking(_))) => {

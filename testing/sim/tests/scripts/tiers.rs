@@ -7,7 +7,7 @@ use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, s
 use crate::cast::*;
 use crate::restores::back_up;
 
-const JOBS: &str = "tier: jobs";
+pub const JOBS: &str = "tier: jobs";
 const CHECKED: &str = "clients: look-ups by time checked";
 const TIERED: [(&str, &str); 3] =
     [("remote.storage.enable", "true"), ("local.retention.ms", "0"), ("retention.ms", "-1")];
@@ -23,7 +23,7 @@ pub async fn tiered(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Produc
     (partition, producer)
 }
 
-fn tier_of(sim: &Sim) -> Tier {
+pub fn tier_of(sim: &Sim) -> Tier {
     let image = sim.image();
     image
         .topic_named("t")
@@ -42,7 +42,7 @@ pub async fn await_trimming(sim: &Sim, partition: &TopicPartition, end: Offset) 
     sim.expect(secs(30), "the local copies go", || holders.iter().all(is_trimmed)).await;
 }
 
-async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
+pub async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
     [A, B, C].into_iter().for_each(|it| sim.wipe(it, &[Drive::Logs]));
     sim.heal();
     sim.sleep(secs(8)).await;
