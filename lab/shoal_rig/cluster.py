@@ -67,9 +67,7 @@ class Cluster:
 
     @contextmanager
     def power(self, victims: Victims) -> Iterator[None]:
-        inside, outside = self.sides(victims)
-        everyone, dropping = [*inside, *outside, self.clients], self.router.dropping
-        with dropping(everyone, inside), dropping(inside, everyone), self.unplugged(victims), self.outage(victims):
+        with self.router.cutting_off(it.host for it in victims), self.unplugged(victims), self.outage(victims):
             each(Broker.lose_unsynced_writes, victims)
             yield
 

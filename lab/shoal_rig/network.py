@@ -72,6 +72,15 @@ class Router:
         with routing_rules([f"from {sender} lookup {table} priority {table}" for sender in senders]):
             yield
 
+    @contextmanager
+    def cutting_off(self, hosts: Iterable[str]) -> Iterator[None]:
+        """All at one moment. A packet costs two look-ups, where `dropping` has it pass a rule for each sender."""
+        table, addresses = f"table ip cut{next(self.tables)}", ", ".join(hosts)
+        rules = f"ip saddr {{ {addresses} }} drop; ip daddr {{ {addresses} }} drop;"
+        run("nft", f"{table} {{ chain forward {{ type filter hook forward priority 0; {rules} }}; }}")
+        yield
+        run("nft", f"delete {table}")
+
 
 class Switch:
     """Passes packets between tunnels, with a delay for each pair, since not every kernel has netem.
