@@ -19,9 +19,15 @@ We had called that a limit, since the old replicas cannot tell it from a plain b
 | Look only in the listing that each upload makes anyway | It costs no request, but an idle partition would never raise the alarm. |
 | **Look once, raise the alarm, and copy within the store** | Chosen. It deletes nothing that was not deleted before, so the model's rules stand as they are. |
 
-`tier/src/leading/survey.rs` has the rules. The alarm travels as a bad object without an end, so no stored or sent type changed. A controller of 0.3.0 shows it as missing offsets, and a leader of 0.3.0 copies nothing.
+`tier/src/leading/survey.rs` has the rules. The alarm travels as a bad object without an end, so no stored or sent type changed. A controller of `34771c17` shows it as missing offsets, and a leader of `34771c17` copies nothing.
 
 We first meant to take the copy's presence for proof that it was done. A garbled copy would then have passed, and one that an operator had removed would have raised the alarm again. Hence the receipt.
+
+## A topic whose tiering is forgotten
+
+An independent check put all metadata back to before an existing topic was tiered. Its 60 trimmed records then counted as deleted, and the cluster was called healthy. We had known that, and had stated it as a limit, but again the store can tell.
+Tiering is never turned off, so any object of a topic that is not tiered proves a rollback. The controller's broker looks once in each run, with two requests for each topic that was not tiered when it started, and raises an alarm.
+It does not turn tiering on by itself, since the retention has gone back too, and might delete them. The report travels as a proposal of no epoch, which a controller of `34771c17` ignores.
 
 ## What it costs
 
@@ -34,4 +40,4 @@ If every machine is reverted with its memory, the same run goes on in the same e
 
 ## The tests
 
-The three scripts of `forgotten_uploads` each failed before, for want of an alarm. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.
+The four scripts of `forgotten_uploads` each failed before, for want of an alarm. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.

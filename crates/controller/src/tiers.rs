@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_base::{Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
     BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal,
-    TierRequest, Topic, TopicConfig, words,
+    TierRequest, Tiers, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -91,6 +91,10 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
 }
 
 fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
+    if proposal == TierProposal::of_untiered(proposal.partition) {
+        let alarm = Tiers::alarm_for_objects_of(draft.image(), proposal.partition.topic);
+        return alarm.into_iter().for_each(|text| draft.raise_loss(text));
+    }
     let (image, TierProposal { partition: id, epoch, tier, mut bad_objects }) = (draft.image(), proposal);
     let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
     mark!("controller: a deposed leader's upload is ignored", if !leads);

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
+use crate::Image;
+
 /// The part of one partition that is in the object store. Its offsets only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tier {
@@ -138,6 +140,13 @@ pub struct TierProposal {
     pub bad_objects: Vec<BadObject>,
 }
 
+impl TierProposal {
+    /// It is of no leader, and says only that the store has objects of a topic that is not tiered.
+    pub fn of_untiered(partition: PartitionId) -> Self {
+        Self { partition, epoch: LeaderEpoch(-1), tier: Tier::default(), bad_objects: Vec::new() }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tiers {
     /// `None` until some broker has been given a store, and has written to it.
@@ -162,6 +171,16 @@ impl Tiers {
 
     pub fn bad_objects_of(&self, id: PartitionId) -> &[BadObject] {
         self.bad_objects.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// `None` if the topic may have objects, or if that alarm is open.
+    pub fn alarm_for_objects_of(image: &Image, topic: TopicId) -> Option<String> {
+        let topic = image.topic(topic).filter(|it| !it.config.tiering.is_enabled)?;
+        let text = format!(
+            "the cluster has forgotten that {} was tiered, and does not serve its records in the folder {}/{} of the object store; check its retention, and set remote.storage.enable=true",
+            topic.name, image.cluster.0, topic.uuid
+        );
+        image.losses().texts().all(|it| *it != text).then_some(text)
     }
 
     pub(crate) fn apply(&mut self, change: TierChange) {

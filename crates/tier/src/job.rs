@@ -67,6 +67,8 @@ pub(crate) enum Work {
     },
     /// Adds up the sizes of the history's objects within these offsets.
     Count(History, Range<Offset>),
+    /// Looks whether a folder that should be empty is.
+    Peek,
     /// Deletes some of the folder's keys.
     Empty,
 }
@@ -141,6 +143,8 @@ impl Place<'_> {
             Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
             Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
+            Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => self.find_marker()?,
+            Work::Peek => return Ok(Outcome::Lacking(0)),
             Work::Empty => {
                 let found = self.store.list(self.folder, "", MOST_KEYS)?;
                 if !found.is_empty() {

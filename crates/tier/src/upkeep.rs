@@ -1,11 +1,12 @@
-//! The jobs that are of no partition: marking the store as the cluster's, and deleting the objects of deleted topics.
+//! The jobs that are of no partition: marking the store as the cluster's, deleting the objects of deleted topics, and
+//! finding those of topics that are not tiered. Only metadata that was rolled back can have such a topic.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, Threshold, Version, threshold};
-use shoal_metadata::{Image, StoreId, TierRequest};
+use shoal_base::{Moment, PartitionId, Threshold, TopicId, Version, threshold};
+use shoal_metadata::{Image, StoreId, TierProposal, TierRequest, Tiers};
 use uuid::Uuid;
 
 use crate::job::{Outcome, Work};
@@ -23,6 +24,10 @@ pub struct Upkeep {
     found: Option<StoreId>,
     /// Only the controller's broker empties topics, and a new one begins again.
     emptying: BTreeMap<Uuid, Pass>,
+    /// The topics that were not tiered in this run's first metadata. It looks at each one's folder once, if it is the controller.
+    untiered: Option<Vec<TopicId>>,
+    /// Those that have objects, until the metadata shows the alarm.
+    forgotten: Vec<TopicId>,
     under_way: Option<Task>,
 }
 
@@ -36,6 +41,7 @@ enum Pass {
 enum Task {
     Marker(StoreId),
     Empty(Uuid),
+    Peek(TopicId),
 }
 
 impl Upkeep {
@@ -47,6 +53,10 @@ impl Upkeep {
             .iter()
             .filter(|_| is_controller)
             .for_each(|&it| _ = self.emptying.entry(it).or_insert(Pass::First));
+        let untiered = self.untiered.get_or_insert_with(|| {
+            image.topics().filter(|it| !it.config.tiering.is_enabled).map(|it| it.id).collect()
+        });
+        self.forgotten.retain(|&id| Tiers::alarm_for_objects_of(image, id).is_some());
         let store = image.tiers.store.unwrap_or(own);
         lanes.marker = store.marker(image.cluster).into();
         if image.version < Version::SECOND || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
@@ -60,6 +70,9 @@ impl Upkeep {
         } else if let Some((&uuid, _)) = self.emptying.iter().find(|&(_, &pass)| is_due(pass)) {
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty);
             self.under_way = Some(Task::Empty(uuid));
+        } else if is_controller && let Some(topic) = std::iter::from_fn(|| untiered.pop()).find_map(|id| image.topic(id)) {
+            lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, topic.uuid).into(), Work::Peek);
+            self.under_way = Some(Task::Peek(topic.id));
         }
     }
 
@@ -72,6 +85,8 @@ impl Upkeep {
                     .entry(uuid)
                     .and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
             }
+            (Task::Peek(id), Some(Outcome::Lacking(_))) => self.forgotten.push(id),
+            (Task::Peek(id), None) => self.untiered.get_or_insert_default().push(id),
             _ => {}
         }
     }
@@ -80,7 +95,9 @@ impl Upkeep {
     pub fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
         let emptied = self.emptying.iter().filter(|&(_, &pass)| pass == Pass::Over);
         let marked = self.found.filter(|_| image.tiers.store.is_none()).map(TierRequest::MarkStore);
-        marked.into_iter().chain(emptied.map(|(&uuid, _)| TierRequest::ReportEmptied(uuid)))
+        let forgotten = self.forgotten.iter().map(|&topic| TierProposal::of_untiered(PartitionId { topic, index: 0 }));
+        let forgotten = (!self.forgotten.is_empty()).then(|| TierRequest::Move(forgotten.collect()));
+        marked.into_iter().chain(forgotten).chain(emptied.map(|(&uuid, _)| TierRequest::ReportEmptied(uuid)))
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {

@@ -1,4 +1,4 @@
-//! All metadata goes back to before a tiered partition moved, so its old replica goes on without the later uploads.
+//! All metadata goes back, and a partition goes on without the uploads that it has forgotten.
 
 use shoal_base::Offset;
 use shoal_metadata::Request;
@@ -6,7 +6,7 @@ use shoal_sim::{Sim, StoreWeather, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
-use crate::tiers::{await_trimming, tiered, with_store, write_and_trim};
+use crate::tiers::{TIERED, await_trimming, tiered, with_store, write_and_trim};
 
 /// A has offsets 0 to 4, and B has uploaded and trimmed 5 to 9. Every broker is left down.
 async fn forget_a_move(sim: &Sim) -> TopicPartition {
@@ -92,4 +92,27 @@ fn a_leader_that_dies_before_the_alarm_or_amid_garbled_copies_leaves_both_to_the
             expect_them_set_aside(sim).await;
         });
     }
+}
+
+#[test]
+fn metadata_that_forgets_the_tiering_of_a_topic_raises_an_alarm_and_all_is_served_once_it_is_on_again() {
+    apart_on(with_store(8), async |sim| {
+        written(sim, "local", &[A]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let backups = back_up(sim);
+        let config = TIERED.map(|(name, value)| (name, value.to_owned()));
+        sim.configure_topic("t", &config).await;
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.expect(secs(30), "an alarm is raised", || sim.image().losses().open() > 0).await;
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.image().losses().raised, 1);
+
+        sim.configure_topic("t", &config).await;
+        sim.sleep(secs(3)).await;
+        assert_eq!(sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await.len(), 10);
+    });
 }

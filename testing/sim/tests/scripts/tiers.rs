@@ -9,7 +9,7 @@ use crate::restores::back_up;
 
 pub const JOBS: &str = "tier: jobs";
 const CHECKED: &str = "clients: look-ups by time checked";
-const TIERED: [(&str, &str); 3] =
+pub const TIERED: [(&str, &str); 3] =
     [("remote.storage.enable", "true"), ("local.retention.ms", "0"), ("retention.ms", "-1")];
 
 pub fn with_store(brokers: usize) -> Setup {
