@@ -40,7 +40,7 @@ pub fn bash(folder: &Folder) -> Command {
 /// The start of loopback addresses that no other test uses, to which a last number is added.
 fn network(which: u32) -> String {
     let process = std::process::id();
-    format!("127.{}.{}.", 1 + which * 60 + (process >> 8) % 60, process & 255)
+    format!("127.{}.{}.", 1 + which * 48 + (process >> 8) % 48, process & 255)
 }
 
 #[test]
@@ -54,14 +54,25 @@ fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
     folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
 }
 
+/// A script that sets up the first cluster of docs/operations.md, and then runs `commands`.
+fn on_the_first_cluster(commands: &str, network: &str) -> String {
+    let operations = commands_in("docs/operations.md");
+    let (first_cluster, _) = operations.split_once("shoal consume orders\n").unwrap();
+    format!("{}\n{first_cluster}{commands}", include_str!("stand_ins/machines.sh")).replace("10.0.0.", network)
+}
+
+#[test]
+fn the_first_cluster_is_locked_as_the_guide_says() {
+    let (folder, commands) = (Folder::new(), commands_in("docs/security.md"));
+    let (without_kafkas_tools, _) = commands.split_once("cat > admin.properties").unwrap();
+    let script = on_the_first_cluster(without_kafkas_tools, &network(4));
+    folder.start("locking", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
+}
+
 #[test]
 fn a_cluster_of_the_last_release_is_upgraded_as_the_guide_says() {
     let folder = Folder::new();
-    let first_cluster = commands_in("docs/operations.md");
-    let (first_cluster, _) = first_cluster.split_once("shoal consume orders\n").unwrap();
-    let commands =
-        (first_cluster.to_owned() + &commands_in("docs/upgrading.md")).replace("10.0.0.", &network(3));
-    let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
+    let script = on_the_first_cluster(&commands_in("docs/upgrading.md"), &network(3));
     let mut bash = bash(&folder);
     bash.arg(script).env("ROOT", folder.join("")).env("INSTALLED", foreign::last_release());
     folder.start("upgrade", &mut bash).succeeds();

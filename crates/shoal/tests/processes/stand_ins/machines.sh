@@ -13,6 +13,7 @@ ssh() {
 systemctl() {
   case $1 in
     start | enable)
+      sed -i "s|=/etc/shoal|=$ROOT/$host/etc|" "$ROOT/$host/etc/shoal.env"
       setpriv --pdeathsig KILL "${binary[$host]:-${INSTALLED:-shoal}}" broker --config "$ROOT/$host/etc/shoal.env" --data-dir "$ROOT/$host/data" \
         >>"$ROOT/$host.log" 2>&1 &
       running[$host]=$! ;;
@@ -28,6 +29,9 @@ systemctl() {
 dpkg() {
   binary[$host]=shoal
 }
+
+# Brokers run as the user of the test.
+chown() { :; }
 
 crash() {
   for victim; do
