@@ -43,12 +43,26 @@ Their seeds and commits differ, yet all their failures lie in the same three min
 | Failure | The evidence |
 |---|---|
 | Java's writes of one record a batch expired after 120 s: 26,578 in one run and three in the other. | A probe's median wait rose from 25 ms to over 1.1 s in both runs. In the second we first suspected a stuck partition, since the three had the same replicas. But those kept a leader and two copies in sync, and went on growing, at times by under one record a second. Two others took only two a second, of the 14 that were offered. |
-| The flood was not dense, once and in order. | Expired writes leave gaps in the numbers. Nine and six records were stored twice. We take that for [the known cost of a new epoch](bugs/new-epoch-stores-twice.md), but the record does not have producers' epochs. |
+| The flood was not dense, once and in order. | Expired writes leave gaps in the numbers. Nine and six records were stored twice. That is [the known cost of a new epoch](#whose-duplicates). |
 | It did not stay where it was acknowledged. | That check assumes that no write fails, and 2,391 and nine records were stored without an acknowledgement. We compared the rest one by one: all 13,819,695 and 5,970,815 were at their offsets. |
-| A broker with 100 ms of delay failed `/readyz` 22 times. | Its log says that it was cut off from every peer. We suppose that it, or the rig's delay, was starved, and did not trace it. |
+| A broker with 100 ms of delay failed `/readyz` 22 times. | Its log says that it was cut off from every peer. The record shows that the rig's own thread, starved, held its packets for up to 13.7 s. So the 503 was true. |
 | A transaction timed out in a calm. | It took 9 s of its 6, when writes took 0.9 s in the median. |
 
 So starvation fits all of it, but **these runs do not rule out that the brokers bear starvation worse than they did.** [Syncs within a turn](sync-in-the-turn.md) came just before, and the earlier audits below met load averages of 190 at most. To tell the load from the seed, the authors repeated 630001 once, with the same binary and flags, at a median load average of 34. All 69 checks held. That leaves the question about starvation open.
+
+### Whose duplicates?
+
+All fifteen lie in five partitions, three in a row in each. Each three come right behind a write of that partition which failed for its age. They were stored again in order, and acknowledged once, at the second offset.
+That is what Java does when a write expires: it takes a new epoch, and numbers what is in flight anew. But the audit notes no producer's epoch, so its record alone cannot prove it.
+
+We therefore gave Java 4.4 the flood's one-record batches and syncs of 120 to 250 ms, at `34771c17`, and read the stored batches by hand:
+
+| `delivery.timeout.ms` | Failed, of 1,200 | Epochs | Stored twice | Twice in one epoch | Not where acknowledged |
+|--:|--:|--:|--:|--:|--:|
+| 1,500 | 160 | 13 | 2 | 0 | 0 |
+| 200,000 | 0 | 1 | 0 | 0 | 0 |
+
+The pair had the audit's pattern, and two epochs. So we count them as the client's.
 
 ## The runs
 
@@ -74,3 +88,15 @@ T is `--transactions`, S is tiering, and U an upgrade from 0.2.0. Every audit ha
 | 401 cases | `85e01652`, `6d6a9fe8` | | | | | **`nobody-demotes` failed.** So did an outdated copy of the audit log's case, whose present form held. |
 | **audit** | `85e01652` | 620001 | 6 | 30 | T, S, U | **4 of 69 broken** |
 | **audit** | `6d6a9fe8` | 630001 | 6 | 14 | T, S, U | **4 of 69 broken** |
+
+## As a new user
+
+From a fresh clone, in a network of its own, we typed the README, the ten-minute start, and then the commands of the other guides against that locked cluster, Kafka's tools among them. The product did all that they said. The text fell short in three places:
+
+| Found | What came of it |
+|---|---|
+| No page led from three machines to a locked cluster. The first cluster is set up by a file and a unit, and the security guide gave flags, an unknown `ca.crt`, and no word that the unit's user must be able to read the key. | It now locks that cluster step by step, and a test runs it. |
+| `kafka-features` was given no address, and refused. | Mended |
+| The tarball's unit needs a user that only a comment in it named. | Mended |
+
+`ssh`, `systemctl` and `dpkg` were stand-ins. Reading the guides against the list also added P121 to P125, X11 and M9.
