@@ -58,7 +58,8 @@ fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
 fn on_the_first_cluster(commands: &str, network: &str) -> String {
     let operations = commands_in("docs/operations.md");
     let (first_cluster, _) = operations.split_once("shoal consume orders\n").unwrap();
-    format!("{}\n{first_cluster}{commands}", include_str!("stand_ins/machines.sh")).replace("10.0.0.", network)
+    format!("{}\n{first_cluster}{commands}", include_str!("stand_ins/machines.sh"))
+        .replace("10.0.0.", network)
 }
 
 #[test]
