@@ -70,7 +70,9 @@ impl Upkeep {
         } else if let Some((&uuid, _)) = self.emptying.iter().find(|&(_, &pass)| is_due(pass)) {
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty);
             self.under_way = Some(Task::Empty(uuid));
-        } else if is_controller && let Some(topic) = std::iter::from_fn(|| untiered.pop()).find_map(|id| image.topic(id)) {
+        } else if is_controller
+            && let Some(topic) = std::iter::from_fn(|| untiered.pop()).find_map(|id| image.topic(id))
+        {
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, topic.uuid).into(), Work::Peek);
             self.under_way = Some(Task::Peek(topic.id));
         }
@@ -95,7 +97,8 @@ impl Upkeep {
     pub fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
         let emptied = self.emptying.iter().filter(|&(_, &pass)| pass == Pass::Over);
         let marked = self.found.filter(|_| image.tiers.store.is_none()).map(TierRequest::MarkStore);
-        let forgotten = self.forgotten.iter().map(|&topic| TierProposal::of_untiered(PartitionId { topic, index: 0 }));
+        let forgotten =
+            self.forgotten.iter().map(|&topic| TierProposal::of_untiered(PartitionId { topic, index: 0 }));
         let forgotten = (!self.forgotten.is_empty()).then(|| TierRequest::Move(forgotten.collect()));
         marked.into_iter().chain(forgotten).chain(emptied.map(|(&uuid, _)| TierRequest::ReportEmptied(uuid)))
     }
