@@ -34,10 +34,15 @@ It does not turn tiering on by itself, since the retention has gone back too, an
 A listing and a get for each partition that a run begins to lead before it has seen an upload there. So a new topic pays nothing, and nor does a failover among brokers that have been up since the last upload. After a restart, the first upload waits for those two requests.
 Expired objects of that partition stay while copies are made, one at a time.
 
-## What it does not see
+## Every machine is reverted with its memory
 
-If every machine is reverted with its memory, the same run goes on in the same epoch. Its new objects then have the reign of the forgotten ones, and look like an upload that was sent again. That is [the rollback that nothing contradicts](../docs/guarantees.md), as far as names go. Comparing the contents of overlapping objects could show it, and is not built.
+The same run then goes on in the same epoch, and its new objects have the reign of the forgotten ones. We first left that as a limit. A script then showed a wrong answer: the count of uploads goes back too, so the forgotten objects outranked the new ones, and were served in their place.
+
+Only the contents can tell. So an upload first lists what lies behind its base, and compares the fingerprints of any object that overlaps it. A rival raises the alarm, and is set aside and deleted, before the upload is tried again.
+To use the listing that follows the put would have saved a request in five. But a leader that alone was reverted would then have left a rival of a recorded object. To outrank the rival and leave it would have served it whenever the right object was missing.
+
+A reverted run has no sign that it should look, so the alarm comes with its next upload. If the start passes those offsets with no upload, the forgotten objects go unseen, as the records of a topic that is not tiered would have.
 
 ## The tests
 
-The four scripts of `forgotten_uploads` each failed before, for want of an alarm. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.
+Of the five scripts of `forgotten_uploads`, three failed before for want of an alarm, and one with a wrong answer. That of forgotten tiering was written with its fix, and a planted bug shows that it can fail. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.

@@ -128,11 +128,15 @@ fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], 
         words::partitions(image, &[id]),
         format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index),
     );
+    let alarm = format!(
+        "{name} lacks committed records that the object store has; they are being set aside there, in the folder {folder}"
+    );
     match after {
-        Some(from) => draft.raise_loss(format!(
-            "{name} lacks committed records that the object store has, from offset {from} or later; they are being set aside there, in the folder {folder}"
-        )),
-        None => draft.note(format!("the objects that {name} lacks have all been set aside in {folder}")),
+        Some(_) if image.losses().texts().any(|open| *open == alarm) => {}
+        Some(_) => draft.raise_loss(alarm),
+        None => {
+            draft.note(format!("the objects that {name} was found to lack have been set aside in {folder}"))
+        }
     }
 }
 

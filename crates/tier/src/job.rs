@@ -17,7 +17,7 @@ use crate::{leading, reads, upkeep};
 /// No more are ever under way at once.
 pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
 /// Stores list and delete no more in one request.
-const MOST_KEYS: usize = 1000;
+pub const MOST_KEYS: usize = 1000;
 const MARKER_TEXT: &str =
     "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
@@ -41,7 +41,7 @@ pub struct Job {
 pub(crate) enum Work {
     PutMarker,
     FindMarker,
-    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>),
+    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>, History),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
         history: History,
@@ -65,6 +65,8 @@ pub(crate) enum Work {
         after: String,
         may_copy: bool,
     },
+    /// Sets these aside, and deletes them.
+    Displace(Vec<Name>),
     /// Adds up the sizes of the history's objects within these offsets.
     Count(History, Range<Offset>),
     /// Looks whether a folder that should be empty is.
@@ -87,6 +89,8 @@ pub(crate) enum Outcome {
     Surveyed(String),
     /// The log lacks an object that begins at this offset, and that has not been set aside.
     Lacking(Offset),
+    /// Nothing was uploaded, since these have other records at its offsets, though their names fit the log.
+    Rivals(Vec<Name>),
     Bytes(u64),
     Index(Index),
     /// `None` for each that is corrupt.
@@ -126,7 +130,10 @@ impl Place<'_> {
         match work {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
-            Work::Upload(name, pieces, aborted) => self.upload(*name, pieces, aborted)?,
+            Work::Upload(name, pieces, aborted, history) => match self.rivals_of(&name, &pieces, &history)? {
+                rivals if rivals.is_empty() => self.upload(*name, pieces, aborted)?,
+                rivals => return Ok(Outcome::Rivals(rivals)),
+            },
             Work::List { history, after, before, time } => {
                 return self.search(&history, after, before, time).map(Outcome::Listing);
             }
@@ -142,6 +149,7 @@ impl Place<'_> {
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
             Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
             Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
+            Work::Displace(rivals) => self.displace(&rivals)?,
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
             Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => self.find_marker()?,
             Work::Peek => return Ok(Outcome::Lacking(0)),
@@ -197,7 +205,7 @@ impl Place<'_> {
     }
 
     /// Passes on each name, and whether its object has the size that it says. Returns the last key, if more may follow.
-    fn list_once(
+    pub fn list_once(
         &self,
         after: &str,
         most: usize,

@@ -6,11 +6,14 @@
 
 use std::io;
 
-use shoal_storage::History;
+use bytes::Bytes;
+use shoal_base::{Batches, Offset};
+use shoal_storage::{Fingerprint, History};
 
-use crate::job::{Failure, Outcome, Place};
+use crate::job::{Failure, MOST_KEYS, Outcome, Place};
 use crate::listing::PAGE;
-use crate::name::Name;
+use crate::name::{Name, key_after};
+use crate::object::Index;
 
 const RECEIPT_TEXT: &str = "The object of this name has been copied to the folder set-aside.\n";
 
@@ -36,13 +39,38 @@ impl Place<'_> {
         history: &History,
         names: impl Iterator<Item = Name>,
     ) -> io::Result<Option<Name>> {
-        for name in names.filter(|name| name.last.is_some_and(|last| history.excludes(last, name.end))) {
+        for name in names.filter(|name| is_excluded(history, name)) {
             match self.store.get(&self.receipt_of(&name), None) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(name)),
                 found => _ = found?,
             }
         }
         Ok(None)
+    }
+
+    /// A run that is reverted with its memory writes its offsets again in the same reign, so only the contents can tell.
+    pub fn rivals_of(&self, ours: &Name, pieces: &[Batches], history: &History) -> io::Result<Vec<Name>> {
+        let (mut later, mut rivals, mut last_key) =
+            (Vec::new(), Vec::new(), Some(key_after(self.folder, ours.base)));
+        while let Some(key) = last_key {
+            last_key = self.list_once(&key, MOST_KEYS, |name, _| later.push(name))?;
+        }
+        for name in later.into_iter().filter(|it| it.base < ours.end && !is_excluded(history, it)) {
+            let theirs = sound_fingerprints(&name, self.store.get(&name.key(self.folder), None)?);
+            let differs = |our: Fingerprint| {
+                let their = theirs.get(theirs.partition_point(|it| it.end <= our.base));
+                their.is_some_and(|it| it.base < our.end && *it != our)
+            };
+            rivals.extend(fingerprints(pieces).any(differs).then_some(name));
+        }
+        Ok(rivals)
+    }
+
+    pub fn displace(&self, rivals: &[Name]) -> io::Result<()> {
+        rivals.iter().try_for_each(|name| match self.set_aside(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            copied => copied.and_then(|()| self.store.delete(&[name.key(self.folder)])),
+        })
     }
 
     fn set_aside(&self, name: &Name) -> io::Result<()> {
@@ -59,4 +87,22 @@ impl Place<'_> {
     fn receipt_of(&self, name: &Name) -> String {
         name.key(&format!("{}.copied", self.folder))
     }
+}
+
+fn is_excluded(history: &History, name: &Name) -> bool {
+    name.last.is_some_and(|last| history.excludes(last, name.end))
+}
+
+fn fingerprints(pieces: &[Batches]) -> impl Iterator<Item = Fingerprint> {
+    pieces.iter().flat_map(Batches::headers).filter_map(Fingerprint::of)
+}
+
+/// Of the blocks that a reader could be served.
+fn sound_fingerprints(name: &Name, mut object: Bytes) -> Vec<Fingerprint> {
+    let blocks =
+        object.get(name.bytes as usize..).and_then(|it| Index::read(name, it)).unwrap_or_default().blocks;
+    let sound = blocks
+        .iter()
+        .filter_map(|it| it.read(object.split_to(object.len().min(it.bytes as usize)), Offset::MAX));
+    fingerprints(&Vec::from_iter(sound.flatten())).collect()
 }

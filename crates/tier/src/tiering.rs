@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earlie
 use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Store};
 
-use crate::job::{Done, Job};
+use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
 use crate::leading::{Clock, Leading};
 use crate::reads::{Place, Reads, Remote};
@@ -160,8 +160,8 @@ impl Tiering {
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
             Lane::Uploads => {
-                self.counts.uploads += u64::from(outcome.is_ok());
-                self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.is_ok(), store);
+                self.counts.uploads += u64::from(matches!(outcome, Ok(Outcome::Finished)));
+                self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.ok(), store);
             }
         }
     }

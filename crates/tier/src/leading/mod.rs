@@ -199,7 +199,6 @@ impl Leading {
         (led.retention, led.recorded, led.wanted) = (retention, recorded, led.wanted.merged(recorded));
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
         led.uploads.configure(config);
-        led.survey.handle_recorded(&led.folder, found);
         // A proposal that was on its way may have raised an alarm that is over.
         if led.to_report() != reported {
             self.unrecorded.insert(id);
@@ -254,6 +253,7 @@ impl Leading {
         self.bytes_not_uploaded = 0;
         for (&id, led) in &mut self.led {
             let log = store.log(id).expect("a leader's log is open");
+            led.survey.handle_recorded(&led.folder, image, id);
             if !led.is_listing && led.needs_listing(log) {
                 self.to_list.insert(id);
             }
@@ -275,9 +275,14 @@ impl Leading {
         self.review_at = (!self.led.is_empty()).then_some(now + rest.max(REVIEW));
     }
 
-    pub fn handle_upload(&mut self, now: Now, number: u64, is_checked: bool, store: &Store) -> u64 {
+    pub fn handle_upload(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) -> u64 {
+        let is_checked = matches!(outcome, Some(Outcome::Finished));
+        let has_found = match (outcome, self.uploads.sender_of(number, &mut self.led)) {
+            (Some(Outcome::Rivals(rivals)), Some(led)) => led.survey.handle_rivals(rivals),
+            _ => false,
+        };
         let (id, bytes) = self.uploads.handle_done(number, is_checked, &mut self.led, store);
-        if bytes > 0 {
+        if bytes > 0 || has_found {
             self.note_change(id, store.timekeeper().time(now));
         }
         self.review_soon(now.at);

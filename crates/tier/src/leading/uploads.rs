@@ -198,7 +198,7 @@ impl Uploads {
             now.at,
             Lane::Uploads,
             &led.folder,
-            Work::Upload(name.into(), gathered.pieces, aborted),
+            Work::Upload(name.into(), gathered.pieces, aborted, log.history_for(None)),
         );
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
@@ -206,6 +206,11 @@ impl Uploads {
         led.uploads.waiting_since = None;
         led.uploads.is_due = stable_bytes_after(log, end) >= OBJECT_BYTES.get();
         self.due.extend(led.uploads.is_due.then_some((id, led.tenure)));
+    }
+
+    /// Unless it no longer waits for that upload.
+    pub fn sender_of<'a>(&self, number: u64, led: &'a mut BTreeMap<PartitionId, Led>) -> Option<&'a mut Led> {
+        led.get_mut(&self.under_way[&number].0).filter(|led| led.uploads.sent.iter().any(|it| it.0 == number))
     }
 
     /// Returns the partition, and by how many bytes its tier has grown.

@@ -66,7 +66,11 @@ impl World {
     }
 
     pub fn check_deleted_object(&mut self, key: &str) {
-        if key.contains(".copied/") {
+        // A rival goes early, once its copy is there.
+        if key.contains(".copied/")
+            || self.bucket.has_rivals
+                && self.bucket.objects.contains_key(&key.replacen('/', "/set-aside/", 1))
+        {
             return;
         }
         let key = Key::parse(key).expect("no marker is deleted, and nothing that was set aside");

@@ -38,6 +38,8 @@ pub(crate) struct Bucket {
     harmed: BTreeMap<String, Bytes>,
     /// Some object has been harmed, so an alarm about one is no false one.
     pub has_bad_objects: bool,
+    /// It has been given the objects of another run.
+    pub has_rivals: bool,
     /// When a job last met anything but a sound store.
     pub last_trouble: Option<Duration>,
 }
@@ -170,6 +172,15 @@ impl Sim {
     /// The keys of those that hold records.
     pub fn objects(&self) -> Vec<String> {
         self.world().bucket.objects.keys().filter(|key| Key::parse(key).is_some()).cloned().collect()
+    }
+
+    pub fn copy_store(&self) -> BTreeMap<String, Bytes> {
+        self.world().bucket.objects.clone()
+    }
+
+    pub fn add_to_store(&self, objects: BTreeMap<String, Bytes>) {
+        self.world().bucket.objects.extend(objects);
+        self.world().bucket.has_rivals = true;
     }
 
     /// What an operator can read from the copies that have been set aside, each as far as it is sound.

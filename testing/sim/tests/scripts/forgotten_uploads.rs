@@ -1,8 +1,11 @@
 //! All metadata goes back, and a partition goes on without the uploads that it has forgotten.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use shoal_base::Offset;
 use shoal_metadata::Request;
-use shoal_sim::{Sim, StoreWeather, TopicPartition, secs};
+use shoal_sim::{Producer, Sim, StoreWeather, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
@@ -114,5 +117,37 @@ fn metadata_that_forgets_the_tiering_of_a_topic_raises_an_alarm_and_all_is_serve
         sim.configure_topic("t", &config).await;
         sim.sleep(secs(3)).await;
         assert_eq!(sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await.len(), 10);
+    });
+}
+
+/// Two runs of one seed are alike up to the snapshot, and the second then finds the store as the first has left it.
+#[test]
+fn a_cluster_that_is_reverted_with_all_its_memory_serves_what_it_has_written_since() {
+    async fn up_to_the_snapshot(sim: &Sim) -> (TopicPartition, Producer) {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        (partition, producer)
+    }
+    let left = Rc::new(Cell::default());
+    let found = Rc::clone(&left);
+    apart_on(with_store(8), async move |sim| {
+        let (partition, mut producer) = up_to_the_snapshot(sim).await;
+        for end in 6..=10 {
+            write_and_trim(sim, &partition, &mut producer, end).await;
+        }
+        left.set(sim.copy_store());
+    });
+    apart_on(with_store(8), async move |sim| {
+        let (partition, _) = up_to_the_snapshot(sim).await;
+        sim.add_to_store(found.take());
+        sim.waive("t");
+        for (records, end) in [(3, 8), (4, 12)] {
+            sim.scribble(&partition, records).await;
+            await_trimming(sim, &partition, end).await;
+        }
+        let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(Vec::from_iter(served[5..].iter().map(|it| it.header().end_offset())), [8, 12]);
+        expect_them_set_aside(sim).await;
+        assert_eq!(sim.image().losses().raised, 1);
     });
 }
