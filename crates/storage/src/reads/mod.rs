@@ -20,6 +20,8 @@ use crate::segment::{FileId, Flaw, ScanError, Segment};
 const MOST_IN_FLIGHT: Threshold<usize> = threshold!("storage: cold reads in flight", 4, 1);
 /// The buffer has room for so many of the largest loads.
 const LOADS_IN_THE_BUFFER: usize = 16;
+/// While many clients wait, loads are smaller, so that each gets its turn as soon. They are at least this part of the largest.
+const SMALLEST_SHARE: usize = 4;
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Batches of one segment that end after `from`, or only the first of them as late as `time`.
@@ -108,7 +110,8 @@ impl Reads {
             return None;
         }
         let mut want = self.queue.pop()?;
-        want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER);
+        let rounds = SMALLEST_SHARE.min(1 + self.queue.clients() / MOST_IN_FLIGHT.get());
+        want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER / rounds);
         self.issued += 1;
         self.in_flight += 1;
         self.loading.push((self.issued, want));

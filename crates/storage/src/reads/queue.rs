@@ -31,6 +31,10 @@ impl Queue {
         self.wants.len()
     }
 
+    pub fn clients(&self) -> usize {
+        self.clients.len()
+    }
+
     pub fn push(&mut self, reader: Reader, want: Want) {
         if self.wants.insert((want.key(), reader), want).is_some() {
             return;
