@@ -1,87 +1,110 @@
-//! How much old data may be at the device: as much as leaves the median sync nearly as quick as it is without any.
+//! How much old data may be at the device, and when, by what the recent syncs were like. See journal/sparing-writers.md.
 
 use std::time::Duration;
 
 use crate::BLOCK;
 
-const LEAST: f64 = (64 << 10) as f64;
-/// Whatever syncs suffer, old data gets so many bytes for each second that one takes. A disk that must seek is slowed
+/// So many turns share the depth. The device works on one while another is copied, and a sync finds some nearly done.
+const TURNS: f64 = 4.0;
+const LEAST_TURN: f64 = (64 << 10) as f64;
+/// A turn has so many bytes for each second that a sync usually takes. A disk that must seek, or that is far away, is slowed
 /// as much by a small read as by a large one.
 const LEAST_A_SECOND: f64 = 256e6;
-/// It also gets this many times what a sync writes. So on a busy disk, readers and followers still outrun the writers.
+/// Old data also gets this many times what a sync writes. So on a busy disk, readers and followers still outrun the writers.
 const OUTRUN: f64 = 2.0;
-/// On a disk that others keep busy, most syncs are quick and a few take very long, whatever the depth. So old data also gets
+/// On a disk that others keep busy, most syncs are quick and a few take very long, whatever the depth. So a turn also has
 /// so many bytes for each second that the mean sync takes. That must be less than a disk moves, or depth would beget depth.
 const LEAST_WHEN_BUSY: f64 = 80e6;
-const MOST_EXTRA: usize = 1 << 20;
-const EXTRA_STEP: usize = BLOCK;
-const TOLERATED: f64 = 1.3;
-/// How far one sync moves what is usual.
+const MOST_WHEN_BUSY: f64 = (1 << 20) as f64;
+/// Old data stands back for a sync until that has taken this many times as long as usual, or as the mean pause between two.
+const PATIENCE: f64 = 3.0;
+/// How far one sync moves what is known of them.
 const WEIGHT: f64 = 0.05;
 
+/// Times are in seconds.
 #[derive(Default)]
 pub(crate) struct Depth {
     /// The median of the syncs that found no old data at the device.
-    usual: Option<Duration>,
-    mean_sync_bytes: f64,
-    mean_sync_seconds: f64,
-    extra: usize,
+    usual: Option<f64>,
+    mean: f64,
+    mean_pause: f64,
+    mean_bytes: f64,
 }
 
 impl Depth {
-    pub fn note_sync(&mut self, bytes: usize, took: Duration, is_behind_old_data: bool) {
-        self.mean_sync_bytes += (bytes as f64 - self.mean_sync_bytes) * WEIGHT;
-        self.mean_sync_seconds += (took.as_secs_f64() - self.mean_sync_seconds) * WEIGHT;
+    pub fn note_sync(&mut self, pause: Duration, bytes: usize, took: Duration, is_behind_old_data: bool) {
+        let took = took.as_secs_f64();
         let usual = self.usual.get_or_insert(took);
         if !is_behind_old_data {
-            *usual = took.clamp(usual.div_f64(1.0 + WEIGHT), usual.mul_f64(1.0 + WEIGHT));
-        } else if took > usual.mul_f64(TOLERATED) {
-            self.extra = self.extra.saturating_sub(EXTRA_STEP);
-        } else {
-            self.extra = MOST_EXTRA.min(self.extra + EXTRA_STEP);
+            *usual = took.clamp(*usual / (1.0 + WEIGHT), *usual * (1.0 + WEIGHT));
         }
+        self.mean += (took - self.mean) * WEIGHT;
+        self.mean_pause += (pause.as_secs_f64().min(PATIENCE * *usual) - self.mean_pause) * WEIGHT;
+        self.mean_bytes += (bytes as f64 - self.mean_bytes) * WEIGHT;
     }
 
     pub fn bytes(&self) -> usize {
-        let least = LEAST.max(self.usual.unwrap_or_default().as_secs_f64() * LEAST_A_SECOND);
-        let borne = (least + OUTRUN * self.mean_sync_bytes) as usize + self.extra;
-        let when_busy = MOST_EXTRA.min((self.mean_sync_seconds * LEAST_WHEN_BUSY) as usize);
-        borne.max(when_busy).next_multiple_of(BLOCK)
+        self.turn_bytes().max(TURNS as usize * in_blocks(self.shared_bytes() / TURNS))
     }
+
+    pub fn turn_bytes(&self) -> usize {
+        let when_busy = MOST_WHEN_BUSY.min(self.mean * LEAST_WHEN_BUSY);
+        in_blocks((self.shared_bytes() / TURNS).max(self.worth_a_seek()).max(when_busy))
+    }
+
+    /// For how long no turn begins beside a sync. Where one sync follows another, nothing is gained by waiting.
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs_f64(PATIENCE * self.mean_pause.min(self.usual.unwrap_or_default()))
+    }
+
+    fn shared_bytes(&self) -> f64 {
+        self.worth_a_seek().max(TURNS * LEAST_TURN) + OUTRUN * self.mean_bytes
+    }
+
+    fn worth_a_seek(&self) -> f64 {
+        self.usual.unwrap_or_default() * LEAST_A_SECOND
+    }
+}
+
+fn in_blocks(bytes: f64) -> usize {
+    (bytes as usize).next_multiple_of(BLOCK)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Where it settles, in KB. `micros` says how long a sync takes behind so many KB.
-    fn settle(sync_kb: usize, micros: impl Fn(u64) -> u64) -> usize {
-        let mut depth = Depth::default();
+    /// `micros` says how long a sync takes behind so many KB.
+    fn settle(pause_micros: u64, sync_kb: usize, mut micros: impl FnMut(u64) -> u64) -> Depth {
+        let (mut depth, pause) = (Depth::default(), Duration::from_micros(pause_micros));
         for sync in 0..2000 {
             let ahead = if sync < 100 { 0 } else { depth.bytes() as u64 >> 10 };
-            depth.note_sync(sync_kb << 10, Duration::from_micros(micros(ahead)), ahead > 0);
+            depth.note_sync(pause, sync_kb << 10, Duration::from_micros(micros(ahead)), ahead > 0);
         }
-        depth.bytes() >> 10
+        depth
+    }
+
+    fn kb(depth: Depth) -> (usize, usize) {
+        (depth.bytes() >> 10, depth.turn_bytes() >> 10)
     }
 
     #[test]
-    fn it_is_as_deep_as_syncs_can_bear() {
-        assert!(settle(4, |_| 250) > 1024);
-        assert!((280..320).contains(&settle(4, |kb| 250 + kb / 4)));
-        assert_eq!(settle(4, |kb| 250 + 10 * kb), 72);
+    fn a_quick_disk_gets_several_small_turns_and_a_slow_one_a_large_one() {
+        assert_eq!(kb(settle(500, 4, |kb| 250 + kb)), (272, 68));
+        assert_eq!(kb(settle(500, 4, |kb| 1000 + 8 * kb)), (272, 252));
+        assert_eq!(kb(settle(500, 4, |kb| if kb == 0 { 8000 } else { 24_000 })).1, 2000);
     }
 
     #[test]
-    fn old_data_is_not_starved_by_a_disk_that_others_keep_busy() {
-        let syncs = std::cell::Cell::new(0);
-        let busy = |_| if syncs.replace(syncs.get() + 1) % 4 == 0 { 40_000 } else { 1000 };
-        assert!(settle(4, |kb| if kb == 0 { 250 } else { busy(kb) }) > 700);
-        assert!(settle(4, |kb| 1000 + 8 * kb) < 270, "a disk of 125 MB a second is not taken for a busy one");
+    fn old_data_is_not_starved_by_large_syncs_or_by_a_disk_that_others_keep_busy() {
+        assert!(kb(settle(500, 8000, |kb| 5000 + kb)).0 >= 16_000);
+        let mut busy = [250, 250, 250, 40_000].into_iter().cycle();
+        assert!(kb(settle(500, 4, |_| busy.next().unwrap())).1 > 700);
     }
 
     #[test]
-    fn old_data_is_not_starved_by_seeks_or_by_large_syncs() {
-        assert!(settle(4, |kb| if kb == 0 { 8000 } else { 24_000 }) >= 2000);
-        assert!(settle(8000, |kb| 5000 + kb) >= 16_000);
+    fn old_data_waits_only_for_syncs_that_leave_it_pauses() {
+        assert_eq!(settle(500_000, 4, |_| 250).patience(), Duration::from_micros(750));
+        assert!(settle(10, 4, |_| 250).patience() <= Duration::from_micros(30));
     }
 }
