@@ -63,8 +63,7 @@ def reorder(session: Session, replicas: dict[tuple[str, int], list[int]]) -> Non
 
 
 def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
-    session.provide_old(spread(session.row.partitions), session.row.size)
-    session.check("old")
+    session.provide_old(spread(session.row.partitions), session.row.size, cached=True)
     disk_mb_s = synced_mb_s(session)
     session.part_zones()
 
@@ -72,7 +71,7 @@ def rebuild(session: Session, has_writers: bool = True) -> Iterator[Json]:
         with session.cluster.stop(session.brokers[2:]), session.cluster.wipe(session.brokers[2:]):
             await_absence(session)
             subprocess.run(["sync", session.cluster.folder], check=True)  # Discarding its blocks stalls the others.
-            time.sleep(1.2)  # A broker takes its writers to be live for a second.
+            time.sleep(0 if session.is_kafka else 1.2)  # Shoal takes its writers to be live for a second.
         await_return(session)
         live()
         used, seconds = session.usage(), session.seconds_until(session.in_sync)

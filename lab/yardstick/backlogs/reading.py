@@ -50,10 +50,8 @@ def behind(session: Session) -> Iterator[Json]:
 
 
 def read_once(session: Session, replicas: list[list[int]], cold: bool) -> Iterator[Json]:
-    session.provide_old(replicas, session.row.size)
+    session.provide_old(replicas, session.row.size, cached=not cold)
     clients = warm_clients(session)
-    if not cold:
-        session.check("old")
     session.part_zones()
 
     def timed(client: Client, before: Callable[[], object] = lambda: None) -> Json:

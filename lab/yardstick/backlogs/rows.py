@@ -6,16 +6,16 @@ from backlogs import compacting, moving, reading, transacting, writing
 from backlogs.session import Row
 
 # Each of these has one cluster. Neighbours in it that need the same old data share that too.
-replay = partial(Row, measure=reading.replay, size=200, cluster="replay")
+replay = partial(Row, measure=reading.replay, size=100, cluster="replay")
 behind = partial(Row, measure=reading.behind, size=100, ms=2, beside_writers=False, cluster="behind")
-alone = partial(Row, measure=moving.rebuild_alone, size=150, partitions=12, batch_kb=0, cluster="rebuild")
+alone = partial(Row, measure=moving.rebuild_alone, size=100, partitions=12, batch_kb=0, cluster="rebuild")
 rebuild = partial(alone, measure=moving.rebuild)
 compact = partial(Row, size=10**6, cluster="compact")
 lines = partial(Row, measure=writing.lines, size=200_000, partitions=6, needs_kcat=True, cluster="lines")
 
 ROWS = {
     "crowd": Row("16 consumers replay 200 MB of one log on a slow disk", reading.crowd, 200, preload="slow_reads.c"),
-    "replay-100": replay("a cold replay of 200 MB: 100 partitions, batches of 900 KB", partitions=100, batch_kb=900),
+    "replay-100": replay("a cold replay of 100 MB: 100 partitions, batches of 900 KB", partitions=100, batch_kb=900),
     "replay-1000": replay("the same with 1,000 partitions and batches of 20 KB", partitions=1000, batch_kb=20),
     "behind": behind("a consumer is 100 MB behind, with zones 2 ms apart"),
     "behind-far": behind("the same with a follower 40 ms away", far_ms=40),
@@ -23,7 +23,7 @@ ROWS = {
     "in-rack": Row("a consumer that names its rack tails 1,000 records a second", reading.in_rack, 1000, 30, ms=2),
     "rack-fails": Row("its follower fails, under 100 records a second", reading.rack_fails, 100, 3),
     "by-time": Row("a time is looked up in 1,000 partitions of 200 MB", reading.by_time, 200, 1000, 20, ms=2),
-    "alone": alone("a wiped broker gets 150 MB of one-record batches"),
+    "alone": alone("a wiped broker gets 100 MB of one-record batches"),
     "alone-zones": alone("the same with zones 2 ms apart", ms=2),
     "alone-far": alone("the same 40 ms away", ms=2, far_ms=40),
     "rebuild": rebuild("as alone, beside writers"),
@@ -40,7 +40,9 @@ ROWS = {
     "leaders": Row("a restarted broker leads its third of 2,000 partitions again", moving.leaders, 2000),
     "compact": compact("a million keys, each written twice, are compacted", compacting.compact),
     "compact-mixed": compact("the same with uneven keys, in any order", compacting.compact, mixed=True),
-    "compact-live": compact("that on three copies, beside writers", compacting.compact_beside_writers, mixed=True),
+    "compact-live": compact(
+        "300,000 such keys on three copies, beside writers", compacting.compact_beside_writers, size=300_000, mixed=True
+    ),
     "owed": compact("a leader that owes a compaction of 300,000 keys is read", compacting.owed, size=300_000),
     "erase": Row("three brokers erase a record among 200 MB", compacting.erase, 200),
     "lines": lines("`shoal produce` and kcat write 200,000 lines"),

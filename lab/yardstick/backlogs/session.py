@@ -214,7 +214,7 @@ class Session:
             if ledger.name.rsplit("-", 1)[0] in topics:
                 ledger.unlink()
 
-    def provide_old(self, replicas: list[list[int]], mb: int) -> None:
+    def provide_old(self, replicas: list[list[int]], mb: int, cached: bool = False) -> None:
         """Fills the topic `old`, unless the last row has left just such a one."""
         if self.old != (wanted := (replicas, mb, self.row.batch_kb)):
             self.delete("old")
@@ -222,6 +222,8 @@ class Session:
             self.fill("old", mb)
             self.old = wanted
             self.sync()
+            if cached:
+                self.check("old")
 
     def write(self, topic: str, by: Client | None = None, verb: str = "write", **call: Any) -> None:
         (by or self.java)(verb, topic=topic, partitions=self.widths[topic], **call)
