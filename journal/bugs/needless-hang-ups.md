@@ -1,12 +1,25 @@
 # needless-hang-ups
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** The hang-ups that free a stuck transactional producer of librdkafka also hit healthy clients. One that is over its quota takes up to twice as long for a transaction. After one has died in a transaction, up to five idle connections of that library from its address are closed, which ends `kcat` on a cluster of one broker. Nothing is lost.
+**Found by:** [an independent check](../check-of-the-standby-and-hang-ups.md) of [the fix of a hang](librdkafka-hangs-after-a-blackout.md).
 
-**Met:** in one fault.
+**How it showed.** The hang-ups that free a stuck transactional producer of librdkafka also hit healthy clients. One that was over its quota took up to twice as long for a transaction.
+And for an hour or two after one had died in a transaction, idle connections of that library from its address were closed, which ends `kcat` on a cluster of one broker.
 
-**Found by:** [an independent check](../check-of-the-standby-and-hang-ups.md) of [the fix of a hang](librdkafka-hangs-after-a-blackout.md). The two cases of `needless_hang_ups.py` are expected to fail.
+**The causes.** Offsets that wait behind throttled writes looked like offsets that would never be sent. And nothing told a dead producer from one that was cut off.
 
-A throttled connection counts as idle, though its TxnOffsetCommit waits behind its writes. And nothing tells `HangUps` that a transaction has timed out, so it remembers the producer for an hour or two.
-Sparing muted connections and forgetting at the time-out should mend them. Neither has been tried.
+| Option | Verdict |
+|---|---|
+| Spare a muted connection | It was our first guess, and wrong. The client has a connection of its own for its coordinator. The muted one is another, often to another broker. |
+| **Excuse a producer that has a quota, while nothing has failed** | Built. Every broker knows the quotas. The excuse holds if the producer has begun or committed over this connection, and its group has not moved since its last offsets arrived. It ends at the transaction's time-out. |
+| Excuse every producer in that way | It would also spare one with a round trip of 2 s. But a client can drop its brokers in ways that we cannot see, and would then wait for its time-out. |
+| Forget a producer at its time-out | The client's call has no time-out, so one that returned after a longer outage could hang for good. |
+| **After the time-out, await only a producer that is heard of** | Built. Whenever librdkafka loses its coordinator, it asks some broker for it by its transactional id, as its debug log shows. That broker tells the coordinator, which awaits the producer for another minute. So does a new coordinator. |
+
+The message is an `Ask` about the coordinator's own partition, which an older broker refuses without effect.
+
+**The tests.** The two cases of `needless_hang_ups.py`, and three tests in `transaction_coordinator/hang_ups.rs`. We also cut twelve real producers off for longer than their time-outs.
+None hung in four runs, even with the library's name hidden, so that case could not fail and was not kept.
+
+**The limit.** Until a dead producer's transaction times out, idle connections like its own are still closed, five at most. Waiting to hear of it from the start would spare them, but the message can be lost in the very failure that makes the client hang.

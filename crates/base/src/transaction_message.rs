@@ -65,6 +65,7 @@ pub enum TransactionMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum About {
     /// Before a transaction's first append, if its producer adds partitions itself. It names the transactional id.
+    /// About the coordinator's own partition, it says only that the id's producer has asked for its coordinator.
     Verify(String),
     /// Likewise, if the write adds the partition (KIP-890).
     Add(String),

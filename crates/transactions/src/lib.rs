@@ -23,6 +23,7 @@ use shoal_base::PartitionId;
 use shoal_metadata::{Admin, Image, Topic};
 
 pub use coordinator::Coordinator;
+pub use limits::LONGEST_ID;
 pub use question::{
     Answer, Asked, Description, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question, Refusal,
     Summary,

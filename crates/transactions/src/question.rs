@@ -60,6 +60,13 @@ pub struct ExpectedOffsets {
     pub fingerprint: Fingerprint,
     /// The partition that keeps the group.
     pub home: PartitionId,
+    /// Any connection with the fingerprint that opens by then may be the producer's.
+    pub awaited_until: Moment,
+}
+
+impl ExpectedOffsets {
+    /// A client that lives has connected to its coordinator within this time. Librdkafka tries at least every 15 s.
+    pub const CONNECTS_WITHIN: Duration = Duration::from_mins(1);
 }
 
 pub type Outcome = Result<Answer, Refusal>;

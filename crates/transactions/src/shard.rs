@@ -62,6 +62,7 @@ impl World<'_> {
         &mut self,
         name: &Arc<str>,
         state: &State,
+        awaited_until: Moment,
         mut partitions: impl Iterator<Item = &'a PartitionId>,
     ) {
         if let Some(fingerprint) = state.fingerprint
@@ -74,6 +75,7 @@ impl World<'_> {
                 producer,
                 fingerprint,
                 home,
+                awaited_until,
             });
         }
     }
@@ -133,7 +135,7 @@ impl Shard {
                     Ok(())
                 })?;
                 let (name, entry) = self.entries.get_key_value(name).expect("it has just been changed");
-                world.expect_offsets(name, &entry.state, partitions.iter());
+                world.expect_offsets(name, &entry.state, entry.lapses, partitions.iter());
                 Some(partitions)
             }
             Question::End { producer, commits, flow } => {
@@ -439,7 +441,8 @@ impl shoal_coordinator::Shard for Shard {
             entry.state.resume();
             if entry.state.is_open() {
                 (entry.connected, entry.lapses) = (self.load_began, now.at + entry.state.time_left(unix_ms));
-                world.expect_offsets(&name, &entry.state, entry.state.possible_partitions());
+                let awaited_until = entry.lapses.max(now.at + ExpectedOffsets::CONNECTS_WITHIN);
+                world.expect_offsets(&name, &entry.state, awaited_until, entry.state.possible_partitions());
             } else {
                 let idle = Duration::from_millis(
                     unix_ms.saturating_sub(entry.state.used_unix_ms).max(0).cast_unsigned(),

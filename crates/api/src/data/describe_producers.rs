@@ -12,6 +12,7 @@ use shoal_storage::Log;
 
 use crate::Api;
 use crate::handler::{Call, Handler};
+use crate::topics::missing;
 
 /// Once a response has so many, its further partitions are refused.
 const MOST_PRODUCERS: usize = 100_000;
@@ -35,6 +36,7 @@ impl Handler for DescribeProducersRequest {
                         count += producers.len();
                         response.with_active_producers(producers)
                     }
+                    Err(ErrorCode::UnknownTopicOrPartition) => response.with_error_code(missing(&topic.name).code()),
                     Err(error) => response.with_error_code(error.code()),
                 }
             });

@@ -9,6 +9,7 @@ use shoal_metadata::{Broker, Endpoint, Operation};
 use crate::Api;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::transactions::tell_of_search;
 
 const GROUP: i8 = 0;
 const TRANSACTION: i8 = 1;
@@ -16,7 +17,7 @@ const NOBODY: BrokerId = BrokerId(-1);
 
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
         let (kind, image) = (self.key_type, replicas.image());
         let mut find = |topic, key: &str| {
             let home = shoal_coordinator::home_of(image, topic, key);
@@ -47,7 +48,11 @@ impl Handler for FindCoordinatorRequest {
         let response = if to.header.version >= 4 {
             response.with_coordinators(self.coordinator_keys.into_iter().map(answer).collect())
         } else {
-            let Coordinator { node_id, host, port, error_code, error_message, .. } = answer(self.key);
+            let Coordinator { node_id, host, port, error_code, error_message, .. } = answer(self.key.clone());
+            let is_librdkafka = api.transactions.hang_ups.fingerprint(to.connection).is_some();
+            if kind == TRANSACTION && error_code == 0 && is_librdkafka {
+                tell_of_search(now, replicas, &self.key);
+            }
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)
         };

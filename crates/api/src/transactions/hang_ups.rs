@@ -3,7 +3,7 @@
 //! Between AddOffsetsToTxn and TxnOffsetCommit, that client looks for its group's coordinator only when one of its connections
 //! opens or closes, and at most once a second. If the broker that it remembers has left Metadata meanwhile, or it has bootstrapped
 //! again, it never connects to that one, and waits for good. So the transaction's coordinator closes a connection for it.
-//! See `journal/bugs/librdkafka-hangs-after-a-blackout.md`.
+//! See `journal/bugs/librdkafka-hangs-after-a-blackout.md`, and `needless-hang-ups.md` for who is spared.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -32,17 +32,30 @@ pub(crate) struct HangUps {
     clients: BTreeMap<ConnectionId, Client>,
     /// By transactional id, from AddOffsetsToTxn until the producer ends the transaction or is replaced.
     producers: BTreeMap<Arc<str>, Producer>,
-    /// Those whose connection is not known, and whether they were so at the last sweep. Of each fingerprint, the one with the fewest hang-ups comes first.
-    absent: BTreeMap<(Fingerprint, u8, Arc<str>), bool>,
+    /// Those whose connection is not known, and whether they were so at the last sweep.
+    absent: BTreeMap<(Rank, Arc<str>), bool>,
     alarms: Alarms,
     forget_at: Option<Moment>,
 }
+
+/// A producer's fingerprint, its hang-ups, and until when it is awaited.
+type Rank = (Fingerprint, u8, Moment);
 
 struct Client {
     fingerprint: Fingerprint,
     greeted: Moment,
     alarm: Moment,
     transactional_id: Option<Arc<str>>,
+    remembers: Remembered,
+}
+
+/// The coordinator of groups that a client will turn to without asking.
+#[derive(Clone, Copy)]
+enum Remembered {
+    /// It has connected anew, so it may have dropped that broker.
+    Unknown,
+    Nobody,
+    LeaderOf(PartitionId, LeaderEpoch),
 }
 
 struct Producer {
@@ -53,13 +66,22 @@ struct Producer {
     home: PartitionId,
     /// The leader epoch in which its offsets got there.
     arrived_in: Option<LeaderEpoch>,
+    /// The leader epoch in which it knows its way there, but has a quota, so its offsets may wait behind its writes.
+    excused_in: Option<LeaderEpoch>,
+    /// At least until its transaction times out. It is excused no longer either.
+    awaited_until: Moment,
     hang_ups: u8,
 }
 
 impl Producer {
     /// Whether it may be waiting, and would find a coordinator if it looked.
-    fn should_search(&self, image: &Image) -> bool {
-        image.partition(self.home).is_some_and(|it| it.leader.is_some() && self.arrived_in != Some(it.epoch))
+    fn should_search(&self, now: Moment, image: &Image) -> bool {
+        let spared_in = [self.arrived_in, self.excused_in.filter(|_| now < self.awaited_until)];
+        image.partition(self.home).is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
+    }
+
+    fn rank(&self) -> Rank {
+        (self.fingerprint, self.hang_ups, self.awaited_until)
     }
 }
 
@@ -77,8 +99,9 @@ impl HangUps {
         if ["rdkafka", "confluent-kafka"].iter().any(|name| client.contains(name)) {
             self.forget(connection);
             let fingerprint = Fingerprint(crc32c(client.as_bytes()));
+            let (transactional_id, remembers) = (None, Remembered::Unknown);
             self.clients
-                .insert(connection, Client { fingerprint, greeted: now, alarm: now, transactional_id: None });
+                .insert(connection, Client { fingerprint, greeted: now, alarm: now, transactional_id, remembers });
             self.set_alarm(connection, now + PATIENCE);
         }
     }
@@ -89,9 +112,10 @@ impl HangUps {
     }
 
     pub fn expect_offsets(&mut self, expected: ExpectedOffsets) {
-        let ExpectedOffsets { transactional_id: id, producer: epoch, fingerprint, home } = expected;
+        let ExpectedOffsets { transactional_id: id, producer: epoch, fingerprint, home, awaited_until } = expected;
         self.take(&id);
-        self.put(id, Producer { epoch, fingerprint, connection: None, home, arrived_in: None, hang_ups: 0 });
+        let (connection, arrived_in, excused_in, hang_ups) = Default::default();
+        self.put(id, Producer { epoch, fingerprint, connection, home, arrived_in, excused_in, awaited_until, hang_ups });
     }
 
     /// The producer has added something to its transaction over this connection.
@@ -106,6 +130,28 @@ impl HangUps {
         }
     }
 
+    /// The client that has just added something has a quota on its writes.
+    pub fn excuse(&mut self, image: &Image, connection: ConnectionId) {
+        if let Some(client) = self.clients.get(&connection)
+            && let Some(producer) = client.transactional_id.as_ref().and_then(|id| self.producers.get_mut(id))
+        {
+            producer.excused_in = producer.excused_in.or(match client.remembers {
+                Remembered::Unknown => None,
+                Remembered::LeaderOf(home, epoch) if home == producer.home => Some(epoch),
+                _ => image.partition(producer.home).map(|it| it.epoch),
+            });
+        }
+    }
+
+    /// The producer has asked some broker for its coordinator, as it does whenever it has lost its connection. So it lives, and
+    /// may still be waiting, even if its transaction has timed out.
+    pub fn handle_search(&mut self, now: Moment, id: &str) {
+        if let Some((id, producer)) = self.take(id) {
+            let awaited_until = producer.awaited_until.max(now + ExpectedOffsets::CONNECTS_WITHIN);
+            self.put(id, Producer { awaited_until, ..producer });
+        }
+    }
+
     /// The leader of the partition has asked for a permit.
     pub fn handle_arrival(&mut self, image: &Image, id: &str, partition: PartitionId) {
         if let Some(producer) = self.producers.get_mut(id).filter(|it| it.home == partition) {
@@ -114,13 +160,19 @@ impl HangUps {
     }
 
     /// A producer that ends its transaction or is replaced waits no longer.
-    pub fn handle_question(&mut self, id: &str, question: &Question) {
+    pub fn handle_question(&mut self, id: &str, question: &Question, connection: ConnectionId) {
         let is_over = match question {
             Question::End { producer, .. } => self.producers.get(id).is_some_and(|it| it.epoch == *producer),
-            question => matches!(question, Question::Init { .. }),
+            Question::Init { .. } => true,
+            _ => return,
         };
-        if is_over {
-            self.take(id);
+        let ended = is_over.then(|| self.take(id)).flatten();
+        let Some(Client { remembers, .. }) = self.clients.get_mut(&connection) else { return };
+        let is_not_lost = matches!(question, Question::End { commits: true, .. } | Question::Init { was: None, .. });
+        match (ended, *remembers) {
+            (Some((_, Producer { home, arrived_in: Some(epoch), .. })), _) => *remembers = Remembered::LeaderOf(home, epoch),
+            (_, Remembered::Unknown) if is_not_lost => *remembers = Remembered::Nobody,
+            _ => {}
         }
     }
 
@@ -129,7 +181,7 @@ impl HangUps {
         let Some(client) = self.clients.remove(&connection) else { return };
         self.alarms.cancel(client.alarm, connection);
         if let Some((id, producer)) = client.transactional_id.and_then(|id| self.take(&id)) {
-            self.put(id, Producer { connection: None, arrived_in: None, ..producer });
+            self.put(id, Producer { connection: None, arrived_in: None, excused_in: None, ..producer });
         }
     }
 
@@ -155,16 +207,10 @@ impl HangUps {
             Some(id) => (Some(id.clone()), now + PATIENCE),
             None if connections.has_shown_purpose(connection) => return,
             // A producer that waits connects to its coordinator, but does not say who it is.
-            None => {
-                let first = self.absent.range((fingerprint, 0, Arc::default())..).next();
-                (
-                    first.filter(|(key, _)| key.0 == fingerprint).map(|(key, _)| key.2.clone()),
-                    now + (now - greeted),
-                )
-            }
+            None => (self.awaited(fingerprint, greeted), now + (now - greeted)),
         };
         let waiting =
-            id.filter(|id| self.producers[id].should_search(image) && connections.is_idle(connection));
+            id.filter(|id| self.producers[id].should_search(now, image) && connections.is_idle(connection));
         let Some((id, producer)) = waiting.and_then(|id| self.take(&id)) else {
             return self.set_alarm(connection, again);
         };
@@ -172,8 +218,16 @@ impl HangUps {
             .hang_up(connection, "its producer may be waiting for a group's coordinator that it has dropped");
         let hang_ups = producer.hang_ups + 1;
         if hang_ups < MOST_HANG_UPS {
-            self.put(id, Producer { connection: None, hang_ups, ..producer });
+            self.put(id, Producer { connection: None, excused_in: None, hang_ups, ..producer });
         }
+    }
+
+    /// Of the producers that may have opened such a connection, one with the fewest hang-ups.
+    fn awaited(&self, fingerprint: Fingerprint, greeted: Moment) -> Option<Arc<str>> {
+        (0..MOST_HANG_UPS).find_map(|hang_ups| {
+            let ((rank, id), _) = self.absent.range(((fingerprint, hang_ups, greeted), Arc::default())..).next()?;
+            ((rank.0, rank.1) == (fingerprint, hang_ups)).then(|| id.clone())
+        })
     }
 
     fn set_alarm(&mut self, connection: ConnectionId, at: Moment) {
@@ -187,7 +241,7 @@ impl HangUps {
         let (id, producer) = self.producers.remove_entry(id)?;
         match producer.connection.and_then(|connection| self.clients.get_mut(&connection)) {
             Some(client) => client.transactional_id = None,
-            None => _ = self.absent.remove(&(producer.fingerprint, producer.hang_ups, id.clone())),
+            None => _ = self.absent.remove(&(producer.rank(), id.clone())),
         }
         Some((id, producer))
     }
@@ -195,7 +249,7 @@ impl HangUps {
     fn put(&mut self, id: Arc<str>, producer: Producer) {
         match producer.connection.and_then(|connection| self.clients.get_mut(&connection)) {
             Some(client) => client.transactional_id = Some(id.clone()),
-            None => _ = self.absent.insert((producer.fingerprint, producer.hang_ups, id.clone()), false),
+            None => _ = self.absent.insert((producer.rank(), id.clone()), false),
         }
         self.producers.insert(id, producer);
     }

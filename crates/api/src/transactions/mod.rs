@@ -9,7 +9,7 @@ mod producing;
 use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
 use shoal_kafka_codec::messages::ProducerId;
 use shoal_kafka_codec::{Encodable, ErrorCode};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, QuotaKey};
 use shoal_replication::Replicas;
 use shoal_transactions::{Answer, Asked, Coordinator, Question, Refusal};
 
@@ -67,10 +67,12 @@ impl Api {
         message: TransactionMessage,
         replicas: &mut Replicas,
     ) {
-        let is_of_groups = |id: PartitionId| {
-            replicas.image().topic(id.topic).is_some_and(|it| it.name == shoal_groups::TOPIC)
-        };
+        let is_of = |topic, id: PartitionId| replicas.image().topic(id.topic).is_some_and(|it| it.name == topic);
+        let is_of_groups = |id| is_of(shoal_groups::TOPIC, id);
         match message {
+            TransactionMessage::Ask { partition, about: About::Verify(id), .. } if is_of(shoal_transactions::TOPIC, partition) => {
+                self.transactions.hang_ups.handle_search(now.at, &id);
+            }
             TransactionMessage::Ask { serial, producer, partition, about } => {
                 if let About::Verify(id) = &about {
                     self.transactions.hang_ups.handle_arrival(replicas.image(), id, partition);
@@ -109,7 +111,7 @@ impl Api {
         let account = to.rights.account();
         let connected = self.connections.fence(to.connection).map_or(now.at, |fence| fence.opened.at);
         let Transactions { coordinator, inquiries, hang_ups } = &mut self.transactions;
-        hang_ups.handle_question(transactional_id, &question);
+        hang_ups.handle_question(transactional_id, &question, to.connection);
         let adds = if let Question::Add { producer, .. } = question {
             Some((producer, to.connection))
         } else {
@@ -136,7 +138,21 @@ impl Api {
         if let Some((producer, connection)) = adds {
             self.transactions.take_expected_offsets();
             self.transactions.hang_ups.handle_addition(now.at, transactional_id, producer, connection);
+            if self.connections.throttle(connection, QuotaKey::ProducerByteRate).is_some() {
+                self.transactions.hang_ups.excuse(replicas.image(), connection);
+            }
         }
+    }
+}
+
+/// Tells the id's coordinator that a producer of librdkafka is looking for it.
+pub(crate) fn tell_of_search(now: Now, replicas: &mut Replicas, transactional_id: &str) {
+    if transactional_id.len() <= shoal_transactions::LONGEST_ID && let Some(partition) = shoal_transactions::home_of(replicas.image(), transactional_id)
+        && let Some((coordinator, _)) = replicas.leader_of(partition)
+    {
+        let about = About::Verify(transactional_id.into());
+        let search = TransactionMessage::Ask { serial: 0, producer: NO_PRODUCER, partition, about };
+        replicas.send_transaction(now, coordinator, search);
     }
 }
 

@@ -155,9 +155,7 @@ fn a_replica_that_is_built_after_a_marker_was_given_up_gives_its_transaction_the
     }
 }
 
-/// A known bug: `journal/bugs/repeated-markers-crowd-a-link.md`.
 #[test]
-#[should_panic(expected = "each marker is stored once")]
 fn more_markers_are_repeated_than_a_log_remembers() {
     let lowered = [("storage: last markers that a log remembers", 1)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {

@@ -1,17 +1,32 @@
 //! Appends markers, and tells their coordinators once they are safe. After any failure the coordinator sends them again.
 
-use shoal_base::{BrokerId, Marker, Now, PartitionId, ProducerEpoch, TransactionMessage, mark};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, mark};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use slab::Slab;
 
 const OURS: u64 = 1 << 61;
 /// Of a marker whose own outcome matters to nobody.
 const UNHEARD: Waiter = Waiter(OURS | u32::MAX as u64);
+/// A coordinator that has not repeated a marker for this long has its confirmation, or has failed.
+const REPEATED_WITHIN: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(crate) struct Markers {
     /// What to tell whom. Replication gives each an outcome within seconds.
-    waiting: Slab<(BrokerId, TransactionMessage)>,
+    waiting: Slab<(BrokerId, PartitionId, Marker)>,
+    /// By partition and producer id. A log remembers only so many markers, and any number may be repeated while they wait.
+    unconfirmed: BTreeMap<(PartitionId, i64), Unconfirmed>,
+    sweep_at: Option<Moment>,
+}
+
+/// The log has all of a producer's markers up to this number.
+struct Unconfirmed {
+    leader_epoch: LeaderEpoch,
+    number: u64,
+    came: Moment,
 }
 
 impl Markers {
@@ -27,17 +42,37 @@ impl Markers {
         markers: &[Marker],
         replicas: &mut Replicas,
     ) {
-        let (Some(&marker), vacancy) = (markers.last(), self.waiting.vacant_entry()) else { return };
+        let Some(&marker) = markers.last() else { return };
+        let appended = markers.iter().try_for_each(|&it| self.append_once(now, partition, it, replicas));
+        let vacancy = self.waiting.vacant_entry();
         let waiter = Waiter(OURS | vacancy.key() as u64);
-        let appended = append_lacking(now, partition, markers, replicas);
         if appended.and_then(|()| replicas.await_log_end(now, partition, waiter)).is_ok() {
-            vacancy.insert((from, TransactionMessage::Marked { partition, marker }));
+            vacancy.insert((from, partition, marker));
+        }
+        if self.sweep_at.is_none_or(|at| at <= now.at) {
+            self.unconfirmed.retain(|_, it| now.at - it.came < REPEATED_WITHIN);
+            self.sweep_at = Some(now.at + REPEATED_WITHIN);
         }
     }
 
+    fn append_once(&mut self, now: Now, id: PartitionId, marker: Marker, replicas: &mut Replicas) -> Result<(), Refusal> {
+        let (leading, key) = (replicas.leading(id)?, (id, marker.producer.id));
+        let leader_epoch = leading.epoch;
+        let had = self.unconfirmed.get(&key).filter(|it| it.leader_epoch == leader_epoch).map_or(0, |it| it.number);
+        if had < marker.number || leading.log.transactions().open().contains_key(&marker.producer.id) {
+            append_lacking(now, id, &[marker], replicas)?;
+        }
+        self.unconfirmed.insert(key, Unconfirmed { leader_epoch, number: marker.number.max(had), came: now.at });
+        Ok(())
+    }
+
     pub fn handle_written(&mut self, now: Now, waiter: Waiter, is_safe: bool, replicas: &mut Replicas) {
-        if let Some((to, marked)) = self.waiting.try_remove((waiter.0 ^ OURS) as usize).filter(|_| is_safe) {
-            replicas.send_transaction(now, to, marked);
+        if let Some((to, partition, marker)) = self.waiting.try_remove((waiter.0 ^ OURS) as usize).filter(|_| is_safe) {
+            let key = (partition, marker.producer.id);
+            if self.unconfirmed.get(&key).is_some_and(|it| it.number <= marker.number) {
+                self.unconfirmed.remove(&key);
+            }
+            replicas.send_transaction(now, to, TransactionMessage::Marked { partition, marker });
         }
     }
 }

@@ -1,5 +1,9 @@
 //! Librdkafka looks for its group's coordinator again only when one of its connections closes.
 
+use std::num::NonZero;
+
+use shoal_metadata::{EntityName, QuotaEntity};
+
 use super::*;
 
 const LIBRDKAFKA: &str = "confluent-kafka-python";
@@ -64,4 +68,50 @@ fn a_new_coordinator_hangs_up_only_on_a_connection_that_may_be_the_producers() {
         [silent, busy, other].map(|it| is_closed_within(&mut cluster, it, 1600)),
         [true, false, false]
     );
+}
+
+#[test]
+fn after_its_time_out_a_producer_is_awaited_only_once_it_has_asked_some_broker_for_its_coordinator() {
+    let (mut cluster, _, left) = about_to_send_offsets(LIBRDKAFKA);
+    assert!(is_closed_within(&mut cluster, left, TIMEOUT_MS as u64 + 100));
+    let bystander = greeted(&mut cluster, LIBRDKAFKA);
+    assert!(!is_closed_within(&mut cluster, bystander, 20_000));
+
+    let elsewhere = cluster.connect(1);
+    cluster.call(elsewhere, 3, &ApiVersionsRequest::default().with_client_software_name(LIBRDKAFKA.into()));
+    cluster.call(elsewhere, 2, &FindCoordinatorRequest::default().with_key(TRANSACTIONAL_ID.into()).with_key_type(1));
+    let returned = greeted(&mut cluster, LIBRDKAFKA);
+    assert!(is_closed_within(&mut cluster, returned, 1600));
+}
+
+/// It has committed one transaction over its connection.
+fn with_a_quota() -> (Cluster, Producer, Client) {
+    let (mut cluster, producer, client) = about_to_send_offsets(LIBRDKAFKA);
+    let everybody = QuotaEntity { user: EntityName::Default, client_id: EntityName::Absent };
+    cluster.commit([Record::QuotasChanged(Box::new(everybody), [NonZero::new(1000), None])]);
+    cluster.ask(0, producer.version(), &producer.committing(1));
+    producer.send_end(&mut cluster, client, true);
+    assert_eq!(cluster.stable_offset(), Ok(1));
+    (cluster, producer, client)
+}
+
+#[test]
+fn one_with_a_quota_is_left_alone_until_its_time_out() {
+    let (mut cluster, producer, client) = with_a_quota();
+    cluster.call(client, 3, &producer.adding_offsets());
+    assert!(!is_closed_within(&mut cluster, client, TIMEOUT_MS as u64 - 100));
+    assert!(is_closed_within(&mut cluster, client, 1700));
+}
+
+#[test]
+fn a_quota_is_no_excuse_once_the_group_has_moved_or_the_producer_has_connected_anew() {
+    for has_moved in [true, false] {
+        let (mut cluster, producer, mut client) = with_a_quota();
+        match has_moved {
+            true => cluster.hand_over(cluster.home_of_group(), Some(1)),
+            false => client = greeted(&mut cluster, LIBRDKAFKA),
+        }
+        cluster.call(client, 3, &producer.adding_offsets());
+        assert!(is_closed_within(&mut cluster, client, 1600));
+    }
 }

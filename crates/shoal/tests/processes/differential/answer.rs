@@ -37,6 +37,8 @@ impl Answer {
             let value = match &*field {
                 field if IGNORED.contains(&field) => continue,
                 field if OPAQUE.contains(&field) && !ABSENT.contains(&&*value) => "some".into(),
+                // A marker bears its broker's date, and the script's records an early one.
+                "last_timestamp" if value.len() > 10 => "now".into(),
                 // Null and empty mean the same to every client.
                 _ if ["None", "\"\"", "b\"\"", "[]"].contains(&&*value) => continue,
                 _ => value,

@@ -35,6 +35,10 @@ pub fn script(probe: &mut Probe) {
     probe.ask("an unknown id", describe("nothing"));
     probe.ask("a timeout of 0", init("explicit").with_transaction_timeout_ms(0));
     probe.ask("a timeout of a day", init("explicit").with_transaction_timeout_ms(86_400_000));
+    probe.ask("none yet", producers(TOPIC, 0));
+    probe.ask("an unknown partition", producers(TOPIC, 9));
+    probe.ask("an unknown topic", producers("nothing", 0));
+    probe.ask("an illegal name", producers("no thing", 0));
     explicit(probe);
     implicit(probe);
     for (what, request) in [
@@ -98,6 +102,13 @@ fn describe(name: &'static str) -> DescribeTransactionsRequest {
     DescribeTransactionsRequest::default().with_transactional_ids(vec![TransactionalId(name.into())])
 }
 
+fn producers(topic: &'static str, index: i32) -> DescribeProducersRequest {
+    of(|it: &mut DescribeProducersRequest| {
+        let asked = add(&mut it.topics);
+        (asked.name, asked.partition_indexes) = (named(topic), vec![index]);
+    })
+}
+
 impl Producer {
     fn start(probe: &mut Probe, name: &'static str, produce: i16, others: i16) -> Self {
         let response = probe.ask(&format!("{name}, a new id"), init(name));
@@ -159,13 +170,14 @@ impl Producer {
         });
     }
 
-    /// What readers of the topic and of the group's offsets see.
+    /// What an operator sees, and readers of the topic and of the group's offsets.
     fn look(self, probe: &mut Probe, when: &str) {
         let committed_end = of(|it: &mut ListOffsetsRequest| {
             (it.replica_id, it.isolation_level, add(&mut it.topics).name) = (BrokerId(-1), 1, named(TOPIC));
             add(&mut it.topics[0].partitions).timestamp = -1;
         });
         probe.ask(&self.label(when), committed_end);
+        probe.ask(&self.label(when), producers(TOPIC, 0));
         for is_stable in [false, true] {
             let offsets = of(|it: &mut OffsetFetchRequest| {
                 let asked = add(it.topics.insert(Vec::new()));
