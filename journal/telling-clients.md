@@ -169,7 +169,7 @@ Earlier pairs, with more clients on a still busier machine, showed no difference
 
 ## KafkaJS and kafka-go
 
-Both are slow for reasons that we found no way to reach from a broker. We read the causes from their sources and their errors.
+Both are slow for reasons that we at first found no way to reach from a broker. [KafkaJS's was later reached](bugs/other-clients-wait.md), by a nudge of its own. We read the causes from their sources and their errors.
 
 - A KafkaJS consumer looks for a new coordinator only when a broker tells it to. If it cannot connect, it uses up its retries, reports a crash, and starts again as a new member. It then waits for
   the session of its old self, which the coordinator cannot tell from another consumer on the same machine. In each of our first two runs just the third of the consumers whose coordinator had died crashed.

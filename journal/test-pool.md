@@ -85,6 +85,19 @@ The first three are unchanged.
 
 `quotas::librdkafka_loses_no_write_although…` got 83% of its quota once on a busy machine, and we took that for starvation. It then got 85% in a run from a fresh clone with 41% of the cores idle, as the only failure of 2,244 tests.
 Its requests time out by design, and librdkafka doubles its pause before each new connection. In 14 runs with the client's log, the two slow ones had been without a connection for 2.5 and 3.6 s of the 25.
-With the broker of `757a416d`, one run of 14 was away for 2.1 s, and none failed. The client made two batches a round more often against the new broker, and so timed out more often. We do not know why.
+With the broker of `757a416d`, one run of 14 was away for 2.1 s, and none failed. The client made two batches a round more often against the new broker, and so timed out more often.
+
+The logs of those runs tell why, and it is no fault of the broker's. The client keeps 500 records in its queue, and refills it as answers come. If its first four requests are answered within about 3 ms of each other,
+the refill is one batch. If not, its `linger.ms` of 5 ends amid the refill, and it makes two. Either shape then repeats itself, since each batch is answered as one. The old broker gave those four answers within 2 ms in 14 runs of 14.
+The new one often answers the small ones sooner, ahead of the large. Its answers were 4 ms or more apart in 10 runs of 14, and just those had two batches. Two overlapping waits of 1.25 s meet the client's check, once a second, more often than one.
+
+| Broker | `linger.ms` | Time-outs in 28 s, mean of 14 runs |
+|---|--:|--:|
+| `757a416d` | 5 | 5.1 |
+| The new one, beside it | 5 | 5.4 |
+| The new one, later | 5 | 5.9 |
+| Beside that, with twice that for `sticky.partitioning.linger.ms` | 50 | 4.0 |
+
+With the longer linger 13 runs of 14 kept one batch. All 28 later runs got 98.7 to 99.1% of the quota.
 
 The test's client now keeps that pause at 100 ms. Its limits are the same, and 40 runs of 40 came within 2% of the quota.

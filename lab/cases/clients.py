@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from addresses import floating
-from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host
+from rig import FAULT, HERE, LIBC, Cluster, ask, case, connect, frame, host
 from shoal_rig.codec import string
 from shoal_rig.shell import sh, until
 
@@ -40,11 +40,23 @@ def stock_clients_wait_a_minute(cluster):
 @case
 def other_clients_wait(cluster):
     """With floating addresses, the coordinator of a consumer of KafkaJS loses power."""
+    return kafkajs_waits(cluster, 1)
+
+
+@case
+def idle_kafkajs_holds_up_its_group(cluster: Cluster) -> str | bool:
+    """The same, but the group has a second member, which has no partition to fetch from."""
+    return kafkajs_waits(cluster, 2)
+
+
+def kafkajs_waits(cluster: Cluster, members: int) -> str | bool:
     floating(cluster, 3)
+    if members > 1:
+        cluster.create("t", "--partitions 1")
     program, said = HERE.parents[1] / "crates/shoal/tests/clients/node/waits.js", cluster.folder / "said"
     bootstrap = ",".join(f"10.9.0.10{broker}:9092" for broker in cluster.running)
     with open(said, "w") as out:
-        command = ["node", program, bootstrap, "stock", "plaintext", "writer:write:t:200", "reader:read:t"]
+        command = ["node", program, bootstrap, "stock", "plaintext", "writer:write:t:200", *["reader:read:t"] * members]
         modules = {"NODE_PATH": str(HERE.parents[1] / "target/node-client/node_modules")}
         clients = subprocess.Popen(command, env={**os.environ, **modules}, stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
     lines = lambda event: [line.split() for line in said.read_text().split("\n")[:-1] if line.startswith(event)]

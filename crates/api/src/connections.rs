@@ -81,6 +81,7 @@ struct Connection {
     is_misrouted: bool,
     /// It has asked for more than any new connection does.
     has_shown_purpose: bool,
+    has_asked_for_versions: bool,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
@@ -132,6 +133,7 @@ impl Connections {
             rights,
             is_misrouted: false,
             has_shown_purpose: false,
+            has_asked_for_versions: false,
             logged_in_as: None,
             limits: None,
             gaps: Gaps::default(),
@@ -182,6 +184,7 @@ impl Connections {
         };
         connection.look_up_quotas(&self.throttles, request);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
+        connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present.index);
@@ -244,6 +247,10 @@ impl Connections {
 
     pub fn has_shown_purpose(&self, id: ConnectionId) -> bool {
         self.open.get(&id).is_some_and(|connection| connection.has_shown_purpose)
+    }
+
+    pub fn has_asked_for_versions(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.has_asked_for_versions)
     }
 
     pub fn is_idle(&self, id: ConnectionId) -> bool {

@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
+use shoal_kafka_codec::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
 use shoal_metadata::{BrokerState, Partition, Record};
 use uuid::Uuid;
 
@@ -151,4 +151,25 @@ fn many_consumers_get_longer_polls_so_that_their_cost_is_bounded() {
     let consumers = Vec::from_iter((0..1000).map(|_| Consumer::waiting(&mut cluster, BY_NAME, false)));
     cluster.elect(2, 1);
     assert_eq!(consumers[0].answers(&mut cluster, 210), [(200, 0)]);
+}
+
+#[test]
+fn kafkajs_is_refused_one_fetch_if_it_pauses_soon_after_a_fence() {
+    let refused = vec![ErrorCode::NotLeaderOrFollower.code()];
+    for (asks_for_versions, pauses_after, expected) in [(false, 6000, refused), (false, 16_000, vec![]), (true, 6000, vec![])] {
+        let mut cluster = Cluster::new(2);
+        let request = fetch(&[(0, 0)]).with_session_epoch(-1).with_max_wait_ms(500);
+        let consumer = Consumer { client: cluster.connect(0), version: 11, request };
+        if asks_for_versions {
+            cluster.call(consumer.client, 0, &ApiVersionsRequest::default());
+        }
+        cluster.send(consumer.client, consumer.version, &consumer.request);
+        set_broker_state(&mut cluster, BrokerState::Fenced);
+        assert_eq!(consumer.errors(&mut cluster, pauses_after), []);
+        let errors = (0..2).flat_map(|_| {
+            cluster.wait(800);
+            consumer.errors(&mut cluster, 1000)
+        });
+        assert_eq!(Vec::from_iter(errors.map(|(_, error)| error)), expected);
+    }
 }

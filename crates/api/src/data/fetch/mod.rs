@@ -9,6 +9,7 @@
 mod budget;
 mod cursor;
 mod kafka_go;
+mod kafkajs;
 mod nudge;
 mod racks;
 mod response;
@@ -28,6 +29,7 @@ use shoal_replication::{Reader, Replicas};
 
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
+use self::kafkajs::Rejoins;
 use self::nudge::Nudges;
 use self::racks::Racks;
 use self::session::{Poll, Session, cursor_bytes};
@@ -86,6 +88,7 @@ pub(crate) struct Fetches {
     behind_since: Option<Moment>,
     alarms: Alarms,
     nudges: Nudges,
+    rejoins: Option<Rejoins>,
     racks: Racks,
     short_polls: ShortPolls,
 }
@@ -94,6 +97,14 @@ impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
         fetches.large_responses.forget(connection);
+        if let Some(rejoins) = &mut fetches.rejoins
+            && !rejoins.are_over(now.at)
+            && kafkajs::may_have_sent(&self, to.header.version)
+            && !api.connections.has_asked_for_versions(connection)
+            && rejoins.take(now.at, connection)
+        {
+            return self.turn_away(api, Call { now, replicas, to });
+        }
         let whereabouts = fetches.racks.locate(now.at, replicas, &self.rack_id);
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
@@ -156,6 +167,7 @@ impl Fetches {
             behind_since: None,
             alarms: Alarms::default(),
             nudges: Nudges::default(),
+            rejoins: None,
             racks: Racks::default(),
             short_polls: ShortPolls::default(),
         }
@@ -201,7 +213,9 @@ impl Fetches {
         self.gone.drain(..).for_each(|connection| replicas.forget_reader(Reader::Client(connection.0)));
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
         let are_nudges_due = self.nudges.poll(now.at);
+        self.rejoins.take_if(|rejoins| rejoins.are_over(now.at));
         if are_nudges_due {
+            self.rejoins = Some(Rejoins::new(now.at));
             self.short_polls.begin_for_all(now.at);
         }
         if self.short_polls.take_widening() || are_nudges_due {
@@ -303,6 +317,7 @@ impl Fetches {
         };
         let response_bytes = frame.len();
         self.large_responses.note(now.at, connection, response_bytes);
+        self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now.at, connection));
         connections.fetched_bytes += response_bytes as u64;
         connections.reply(to, frame);
         if session.id == NO_SESSION {
