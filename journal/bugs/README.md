@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (320)
+## Fixed (322)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -123,15 +123,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
   [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [move-ends-below-minimum](move-ends-below-minimum.md),
   [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
-  [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
-  [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
-  [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
+  [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md),
+  [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md),
+  [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
-  [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [retired-address-admitted](retired-address-admitted.md), [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md),
-  [runbook-waits-for-ever](runbook-waits-for-ever.md), [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md),
-  [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
+  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
+  [restarts-starve-scrub](restarts-starve-scrub.md), [retired-address-admitted](retired-address-admitted.md), [revoked-fetch](revoked-fetch.md),
+  [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md), [seed-name-is-gone](seed-name-is-gone.md),
+  [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
   [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
@@ -140,16 +140,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (16)
+## Partly fixed (17)
 
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
-- **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [proposed-without-controller](proposed-without-controller.md),
-  [rare-seeds-stall](rare-seeds-stall.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
-  [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
+- **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md),
+  [proposed-without-controller](proposed-without-controller.md), [rare-seeds-stall](rare-seeds-stall.md),
+  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
+  [unlisted-client-waits](unlisted-client-waits.md).
 
 ## Tried without success (1)
 
@@ -161,13 +162,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (9)
+## There was no time for these (6)
 
 - **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [needless-hang-ups](needless-hang-ups.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [other-clients-wait](other-clients-wait.md),
-  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md).
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
 ## Limits that no broker can lift (16)
 

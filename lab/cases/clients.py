@@ -51,8 +51,6 @@ def idle_kafkajs_holds_up_its_group(cluster: Cluster) -> str | bool:
 
 def kafkajs_waits(cluster: Cluster, members: int) -> str | bool:
     floating(cluster, 3)
-    if members > 1:
-        cluster.create("t", "--partitions 1")
     program, said = HERE.parents[1] / "crates/shoal/tests/clients/node/waits.js", cluster.folder / "said"
     bootstrap = ",".join(f"10.9.0.10{broker}:9092" for broker in cluster.running)
     with open(said, "w") as out:

@@ -16,7 +16,9 @@ SETTLING_S, OUTAGE_S = 10, 20
 
 
 def load(session: Session, verb: str, topic: str, number: int, client: str = "java") -> list[str]:
-    program = systems.java("-Xms1g", "-Xmx4g", "-XX:-UsePerfData", "-cp", f"{BUILT}:{systems.CLASSPATH}", "Transactions")
+    program = systems.java(
+        "-Xms1g", "-Xmx4g", "-XX:-UsePerfData", "-cp", f"{BUILT}:{systems.CLASSPATH}", "Transactions"
+    )
     if client != "java":
         program = ["env", f"PYTHONPATH={BUILT.parent}/python-client", sys.executable, HERE / "commits.py"]
     servers = ",".join(f"{host}:{systems.CLIENT_PORT}" for host in session.cluster.bootstrap)
