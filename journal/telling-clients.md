@@ -144,7 +144,7 @@ The heir now never waits: it opens another socket when one is full, and each rou
 
 In the survey HAProxy probed each broker itself. That is a second failure detector, with no witnesses, and it cut off healthy brokers in 2 of 8 runs. Now each check goes to a port
 of the proxy, which asks the brokers in turn what the cluster has on record. Only the answer "fenced" counts as down. No healthy broker was cut off in 6 runs, each with a
-broker that stalls for two seconds. HAProxy's agent checks would be safer still, since one that fails changes nothing, but they do not speak HTTP, and we did not want another port.
+broker that stalls for two seconds. HAProxy's agent checks would be safer still, since one that fails changes nothing, but they do not speak HTTP, and we did not want another port. [They turned out to need neither](bugs/overloaded-proxy.md), and are used now.
 
 ### A reload
 

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (319)
+## Fixed (321)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -123,10 +123,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
   [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [move-ends-below-minimum](move-ends-below-minimum.md),
   [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [pattern-dialect](pattern-dialect.md),
-  [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
-  [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
-  [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [overloaded-proxy](overloaded-proxy.md),
+  [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md),
+  [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md),
+  [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [retired-address-admitted](retired-address-admitted.md), [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md),
@@ -136,9 +136,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
   [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
-  [tickles-starve](tickles-starve.md), [two-clean-stops](two-clean-stops.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
-  [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
-  [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
+  [tickles-starve](tickles-starve.md), [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md),
+  [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md), [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md),
+  [upgrade-never-run](upgrade-never-run.md), [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md),
+  [young-gap](young-gap.md).
 
 ## Partly fixed (16)
 

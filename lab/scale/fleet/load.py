@@ -74,6 +74,7 @@ class LoadMachine:
         report = json.loads(text)
         return {
             **{key: report[key] for key in ("failed", "failures", "retries", "checked", "unread", "replayed", "violations")},
+            "stream": stream.get("name"),
             "read_p99_ms": report["read"]["p99_ms"],
             "lateness_p99_ms": report["load_lateness"]["p99_ms"],
             "waits": [coarsen(second["histogram"]) for second in report["write_by_second"]],

@@ -122,12 +122,19 @@ impl Evidence {
             self.longest_gap = gap.map_or(Duration::ZERO, |gap| gap.max(self.longest_gap));
             self.late.note(at, Some(lag));
             if lateness == Lateness::Slow {
-                self.slow.note(at, self.slow.within(at, SLOWNESS_ENDS).or(Some(at)));
+                self.note_slowness(at);
             }
         }
         if self.paused.0.take_if(|(at, _)| now - *at >= FRESH).is_some() {
             self.note_hiccup(now);
         }
+    }
+
+    /// Spells that come close together add up, but the time between them is no slowness.
+    fn note_slowness(&mut self, at: Moment) {
+        let earlier = self.slow.0.filter(|&(last, _)| at - last < SLOWNESS_ENDS);
+        let began = earlier.map_or(at, |(last, began)| began + (at - last).saturating_sub(FRESH));
+        self.slow.note(at, Some(began));
     }
 
     fn note_hiccup(&mut self, now: Moment) {

@@ -7,7 +7,7 @@ use shoal_metadata::EventKind;
 use shoal_sim::{BadLink, Drive, Setup, Sim, Way, Weather, ms, script, secs};
 use shoal_storage::Limits;
 
-use crate::slow_brokers::Load;
+use crate::slow_brokers::{Illness, Load};
 
 const LAST: BrokerId = BrokerId(5);
 
@@ -145,4 +145,27 @@ fn where_all_are_slowish_a_host_that_takes_four_times_as_long_is_left_alone() {
         host.into_iter().for_each(|task| sim.cancel(task));
         load.stop(sim);
     });
+}
+
+/// The quiet seconds between them were once counted as slow ones, so the second spell demoted the broker as it began.
+#[test]
+fn two_short_spells_of_slowness_move_no_leader() {
+    for between in [2, 3, 4].map(secs) {
+        script(quick_disks(6), async move |sim| {
+            let load = Load::placed(sim).await;
+            let victim = sim.all_but(&[sim.controller().unwrap()])[0];
+            let epochs = || Vec::from_iter(sim.image().partitions().map(|(_, it)| it.epoch));
+            let before = epochs();
+            for _ in 0..2 {
+                let spell = Illness::Stutter(110, 10).befall(sim, victim);
+                sim.sleep(secs(1)).await;
+                assert!(!is_whole(sim), "the spell is bad enough for writes to do without the broker");
+                sim.cancel(spell);
+                sim.resume(victim);
+                sim.sleep(between).await;
+            }
+            assert_eq!(epochs(), before);
+            load.stop(sim);
+        });
+    }
 }
