@@ -34,6 +34,8 @@ class ZonedLoadMachine(LoadMachine):
         self.idle: list[socket.socket] = []
         self.readiness: SimpleQueue[bool] = SimpleQueue()
         self.rack = f"rack{plan.zones[args.me]}"
+        entrances = {"proxy": ["127.0.0.1"], "floating": args.floating_ips[:RACKS], "fixed": plan.seeds}
+        self.entrances = entrances[args.addresses]
         self.javas = [stream for stream in plan.scenario["streams"] if stream["is_java"]]
         self.benched = [stream for stream in plan.scenario["streams"] if not stream["is_java"]]
 
@@ -90,6 +92,7 @@ class ZonedLoadMachine(LoadMachine):
         scenario = self.plan.scenario
         options |= dict(share=f"{self.share_of(stream)}/{len(self.args.loads)}", readers=scenario["readers"])
         options |= dict(rack=self.rack, threads=min(len(os.sched_getaffinity(0)), BENCH_THREADS))
+        options |= dict(bootstrap=",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.entrances))
         options |= {"request-timeout-ms": 30_000} if scenario["stock_clients"] else {}
         options |= {"replay": f"{it['at_s']}-{it['at_s'] + it['for_s']}" for it in scenario["replays"]}
         command += [*flags(options), "--ask-when"]
@@ -117,9 +120,8 @@ class ZonedLoadMachine(LoadMachine):
         heap = rate * (
             HEAP_BYTES_A_RECORD * (scenario["warmup_s"] + scenario["seconds"]) + HEAP_BYTES_A_RECORD_A_SECOND
         )
-        entrances = {"proxy": ["127.0.0.1"], "floating": self.args.floating_ips[:RACKS], "fixed": plan.seeds}
         workload |= {"streams": self.javas, "ask_when": True, "access": access, "heap_gb": 1 + int(heap / 1e9)}
-        return systems.load(workload, entrances[self.args.addresses])
+        return systems.load(workload, self.entrances)
 
     def open_idle_connections(self) -> None:
         """This machine's share of those that the scenario has beyond what its clients are likely to need."""
