@@ -52,8 +52,19 @@ pub(crate) enum Work {
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
-    /// Deletes the objects that end by this offset, and lists the next.
-    Sweep(History, Offset),
+    /// Deletes the objects that end by `start`, and lists the next.
+    Sweep {
+        history: History,
+        /// Without the reigns that only names have shown, which are too rough to say that an object is lacking.
+        remembered: History,
+        start: Offset,
+    },
+    /// Looks behind a key for objects that the log lacks.
+    Survey {
+        history: History,
+        after: String,
+        may_copy: bool,
+    },
     /// Adds up the sizes of the history's objects within these offsets.
     Count(History, Range<Offset>),
     /// Deletes some of the folder's keys.
@@ -70,6 +81,10 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
+    /// Nothing is left to set aside up to this key.
+    Surveyed(String),
+    /// The log lacks an object that begins at this offset, and that has not been set aside.
+    Lacking(Offset),
     Bytes(u64),
     Index(Index),
     /// `None` for each that is corrupt.
@@ -90,10 +105,10 @@ impl From<io::Error> for Failure {
     }
 }
 
-struct Place<'a> {
-    store: &'a dyn ObjectStore,
+pub(crate) struct Place<'a> {
+    pub store: &'a dyn ObjectStore,
     marker: &'a str,
-    folder: &'a str,
+    pub folder: &'a str,
 }
 
 impl Job {
@@ -123,7 +138,8 @@ impl Place<'_> {
                 );
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
-            Work::Sweep(history, start) => return self.sweep(&history, start),
+            Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
+            Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
             Work::Empty => {
                 let found = self.store.list(self.folder, "", MOST_KEYS)?;
@@ -138,7 +154,7 @@ impl Place<'_> {
     }
 
     /// A wrong bucket, or a folder that is not mounted, takes uploads and lacks objects as readily as the right one.
-    fn find_marker(&self) -> Result<(), Failure> {
+    pub fn find_marker(&self) -> Result<(), Failure> {
         match self.store.get(self.marker, None) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::OtherStore),
             found => Ok(found.map(drop)?),
@@ -251,10 +267,13 @@ impl Place<'_> {
         Ok(bytes_until.into_values().max().unwrap_or(0))
     }
 
-    fn sweep(&self, history: &History, start: Offset) -> Result<Outcome, Failure> {
+    fn sweep(&self, history: &History, remembered: &History, start: Offset) -> Result<Outcome, Failure> {
         let mut page = self.list(history, 0, PAGE.get())?;
         let was_empty = page.objects.is_empty();
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
+        if let Some(name) = self.first_to_set_aside(remembered, dead.as_slice().iter().map(|it| it.name))? {
+            return Ok(Outcome::Lacking(name.base));
+        }
         let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
         if !dead.is_empty() {
             mark!("tier: objects are deleted");

@@ -171,6 +171,12 @@ impl History {
         other.beginnings.windows(2).rev().for_each(|pair| _ = self.recall(pair[0].reign, pair[1].from));
     }
 
+    /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.
+    pub fn excludes(&self, last: Reign, end: Offset) -> bool {
+        !before(&self.beginnings, end).is_empty()
+            && end_of_reign(&self.beginnings, Offset::MAX, last) < Some(end)
+    }
+
     /// What a log that ends here is to expect, once it leads.
     pub fn of_leader(epoch: LeaderEpoch, writer: Incarnation, end: Offset) -> Self {
         let reign = Reign { epoch, writer: Some(writer) };
