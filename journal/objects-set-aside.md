@@ -19,19 +19,30 @@ We had called that a limit, since the old replicas cannot tell it from a plain b
 | Look only in the listing that each upload makes anyway | It costs no request, but an idle partition would never raise the alarm. |
 | **Look once, raise the alarm, and copy within the store** | Chosen. It deletes nothing that was not deleted before, so the model's rules stand as they are. |
 
-`tier/src/leading/survey.rs` has the rules. The alarm travels as a bad object without an end, so no stored or sent type changed. A controller of 0.3.0 shows it as missing offsets, and a leader of 0.3.0 copies nothing.
+`tier/src/leading/survey.rs` has the rules. The alarm travels as a bad object without an end, so no stored or sent type changed. A controller of `34771c17` shows it as missing offsets, and a leader of `34771c17` copies nothing.
 
 We first meant to take the copy's presence for proof that it was done. A garbled copy would then have passed, and one that an operator had removed would have raised the alarm again. Hence the receipt.
+
+## A topic whose tiering is forgotten
+
+An independent check put all metadata back to before an existing topic was tiered. Its 60 trimmed records then counted as deleted, and the cluster was called healthy. We had known that, and had stated it as a limit, but again the store can tell.
+Tiering is never turned off, so any object of a topic that is not tiered proves a rollback. The controller's broker looks once in each run, with two requests for each topic that was not tiered when it started, and raises an alarm.
+It does not turn tiering on by itself, since the retention has gone back too, and might delete them. The report travels as a proposal of no epoch, which a controller of `34771c17` ignores.
 
 ## What it costs
 
 A listing and a get for each partition that a run begins to lead before it has seen an upload there. So a new topic pays nothing, and nor does a failover among brokers that have been up since the last upload. After a restart, the first upload waits for those two requests.
 Expired objects of that partition stay while copies are made, one at a time.
 
-## What it does not see
+## Every machine is reverted with its memory
 
-If every machine is reverted with its memory, the same run goes on in the same epoch. Its new objects then have the reign of the forgotten ones, and look like an upload that was sent again. That is [the rollback that nothing contradicts](../docs/guarantees.md), as far as names go. Comparing the contents of overlapping objects could show it, and is not built.
+The same run then goes on in the same epoch, and its new objects have the reign of the forgotten ones. We first left that as a limit. A script then showed a wrong answer: the count of uploads goes back too, so the forgotten objects outranked the new ones, and were served in their place.
+
+Only the contents can tell. So an upload first lists what lies behind its base, and compares the fingerprints of any object that overlaps it. A rival raises the alarm, and is set aside and deleted, before the upload is tried again.
+To use the listing that follows the put would have saved a request in five. But a leader that alone was reverted would then have left a rival of a recorded object. To outrank the rival and leave it would have served it whenever the right object was missing.
+
+A reverted run has no sign that it should look, so the alarm comes with its next upload. If the start passes those offsets with no upload, the forgotten objects go unseen, as the records of a topic that is not tiered would have.
 
 ## The tests
 
-The three scripts of `forgotten_uploads` each failed before, for want of an alarm. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.
+Of the five scripts of `forgotten_uploads`, three failed before for want of an alarm, and one with a wrong answer. That of forgotten tiering was written with its fix, and a planted bug shows that it can fail. After a disaster the seeds now read each such record from its copy, where they had asked only for an object's name, and no copy may ever be deleted.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_base::{Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
     BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal,
-    TierRequest, Topic, TopicConfig, words,
+    TierRequest, Tiers, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -91,6 +91,10 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
 }
 
 fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
+    if proposal == TierProposal::of_untiered(proposal.partition) {
+        let alarm = Tiers::alarm_for_objects_of(draft.image(), proposal.partition.topic);
+        return alarm.into_iter().for_each(|text| draft.raise_loss(text));
+    }
     let (image, TierProposal { partition: id, epoch, tier, mut bad_objects }) = (draft.image(), proposal);
     let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
     mark!("controller: a deposed leader's upload is ignored", if !leads);
@@ -124,11 +128,15 @@ fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], 
         words::partitions(image, &[id]),
         format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index),
     );
+    let alarm = format!(
+        "{name} lacks committed records that the object store has; they are being set aside there, in the folder {folder}"
+    );
     match after {
-        Some(from) => draft.raise_loss(format!(
-            "{name} lacks committed records that the object store has, from offset {from} or later; they are being set aside there, in the folder {folder}"
-        )),
-        None => draft.note(format!("the objects that {name} lacks have all been set aside in {folder}")),
+        Some(_) if image.losses().texts().any(|open| *open == alarm) => {}
+        Some(_) => draft.raise_loss(alarm),
+        None => {
+            draft.note(format!("the objects that {name} was found to lack have been set aside in {folder}"))
+        }
     }
 }
 

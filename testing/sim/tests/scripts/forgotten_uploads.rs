@@ -1,12 +1,15 @@
-//! All metadata goes back to before a tiered partition moved, so its old replica goes on without the later uploads.
+//! All metadata goes back, and a partition goes on without the uploads that it has forgotten.
+
+use std::cell::Cell;
+use std::rc::Rc;
 
 use shoal_base::Offset;
 use shoal_metadata::Request;
-use shoal_sim::{Sim, StoreWeather, TopicPartition, secs};
+use shoal_sim::{Producer, Sim, StoreWeather, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
-use crate::tiers::{await_trimming, tiered, with_store, write_and_trim};
+use crate::tiers::{TIERED, await_trimming, tiered, with_store, write_and_trim};
 
 /// A has offsets 0 to 4, and B has uploaded and trimmed 5 to 9. Every broker is left down.
 async fn forget_a_move(sim: &Sim) -> TopicPartition {
@@ -92,4 +95,59 @@ fn a_leader_that_dies_before_the_alarm_or_amid_garbled_copies_leaves_both_to_the
             expect_them_set_aside(sim).await;
         });
     }
+}
+
+#[test]
+fn metadata_that_forgets_the_tiering_of_a_topic_raises_an_alarm_and_all_is_served_once_it_is_on_again() {
+    apart_on(with_store(8), async |sim| {
+        written(sim, "local", &[A]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let backups = back_up(sim);
+        let config = TIERED.map(|(name, value)| (name, value.to_owned()));
+        sim.configure_topic("t", &config).await;
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        sim.expect(secs(30), "an alarm is raised", || sim.image().losses().open() > 0).await;
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.image().losses().raised, 1);
+
+        sim.configure_topic("t", &config).await;
+        sim.sleep(secs(3)).await;
+        assert_eq!(sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await.len(), 10);
+    });
+}
+
+/// Two runs of one seed are alike up to the snapshot, and the second then finds the store as the first has left it.
+#[test]
+fn a_cluster_that_is_reverted_with_all_its_memory_serves_what_it_has_written_since() {
+    async fn up_to_the_snapshot(sim: &Sim) -> (TopicPartition, Producer) {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 5).await;
+        (partition, producer)
+    }
+    let left = Rc::new(Cell::default());
+    let found = Rc::clone(&left);
+    apart_on(with_store(8), async move |sim| {
+        let (partition, mut producer) = up_to_the_snapshot(sim).await;
+        for end in 6..=10 {
+            write_and_trim(sim, &partition, &mut producer, end).await;
+        }
+        left.set(sim.copy_store());
+    });
+    apart_on(with_store(8), async move |sim| {
+        let (partition, _) = up_to_the_snapshot(sim).await;
+        sim.add_to_store(found.take());
+        sim.waive("t");
+        for (records, end) in [(3, 8), (4, 12)] {
+            sim.scribble(&partition, records).await;
+            await_trimming(sim, &partition, end).await;
+        }
+        let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
+        assert_eq!(Vec::from_iter(served[5..].iter().map(|it| it.header().end_offset())), [8, 12]);
+        expect_them_set_aside(sim).await;
+        assert_eq!(sim.image().losses().raised, 1);
+    });
 }
