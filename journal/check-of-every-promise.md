@@ -89,6 +89,15 @@ T is `--transactions`, S is tiering, and U an upgrade from 0.2.0. Every audit ha
 | **audit** | `85e01652` | 620001 | 6 | 30 | T, S, U | **4 of 69 broken** |
 | **audit** | `6d6a9fe8` | 630001 | 6 | 14 | T, S, U | **4 of 69 broken** |
 
+## Tiers after disasters
+
+The five cases of `tiers_after_disasters.py` put disks or metadata back under a tiered topic. Each failed at `34771c17`, and holds on [the fixes](objects-set-aside.md), with its fault and without.
+One was a loss that the authors had taken for a limit: if the metadata forgot that a topic was tiered, its trimmed records were gone, and the cluster was Healthy. That now raises an alarm.
+
+We also expected false alarms, and sound objects that the tracing of names would no longer recognise. Seven runs of sixteen crashes, pauses, wipes, moves and blackouts under `retention.bytes` raised no alarm, and deleted nothing early.
+Two failed our own bound on what is kept. In one a spare object explains that, and of the other we kept no listing. Two more runs lost every copy twice, each time after 70 s of changing leaders, and served every record.
+Machines that are reverted with their memory, and a store that loses several objects beside a deposed leader's, were not tried on real processes.
+
 ## As a new user
 
 From a fresh clone, in a network of its own, we typed the README, the ten-minute start, and then the commands of the other guides against that locked cluster, Kafka's tools among them. The product did all that they said. The text fell short in three places:

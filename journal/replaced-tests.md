@@ -1039,6 +1039,15 @@ An independent check gave these verdicts, by reading the differences.
 | `quotas::librdkafka_loses_no_write_although…` | [Its client's pause before a new connection is capped](test-pool.md#a-client-that-stayed-away). | The test was wrong, and is as strict on the quota. It no longer shows that a stock client which oversends gets 90% of it. The cap also hides that this client times out more often against the new broker, which is not explained. |
 | `mirror::from_kafka::consumers_change_only…` | The seeding waits for Kafka to take its first record. | As strict. Its first form also spared Shoal in the backup's test, so it now applies only to Kafka. |
 
+## The completion of release 0.3.0
+
+An independent check read each change since `34771c17`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' check of survivors | After a forgotten move, each uploaded record must be read from [its copy in the store](objects-set-aside.md). An object's name used to be enough. | Stricter. It still does not demand that they be served, as it did before it was narrowed. |
+| The model `tiers` | Once a log has lost its history, a missing object also excuses errors at the offsets before it. | **Weaker** by that case, since [such records are now withheld](bugs/forgotten-history-serves-leftovers.md) where they were guessed at. It excuses no wrong record, and a new configuration, with two losses and a missing object, is stricter about those. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

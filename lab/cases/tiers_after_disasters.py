@@ -2,7 +2,6 @@
 
 import re
 import subprocess
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -84,7 +83,9 @@ def forget_uploads(cluster: Cluster, before: int, part: str, replicas: list[int]
         away.rename(store)
         cluster.start(leader)
     await_cold(cluster, before + 100)
-    return unless_kept(cluster, forgotten) or unless_read(cluster, "t", later[80:] if FAULT else kept + forgotten + later)
+    return unless_kept(cluster, forgotten) or unless_read(
+        cluster, "t", later[80:] if FAULT else kept + forgotten + later
+    )
 
 
 @case
