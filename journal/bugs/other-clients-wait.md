@@ -14,7 +14,7 @@
 |---|---|
 | An heir accepts connections at the dead broker's address, and answers NOT_COORDINATOR | Not built. It alone would reach a member without partitions. But heirs [refuse connections for Java's sake](../floating-addresses.md), and every certificate would have to name every address. |
 | Refuse one fetch of every such consumer after a fence | NOT_LEADER_OR_FOLLOWER makes it join again, which we had overlooked. But every group would rebalance at every fence. |
-| **Refuse only a fetch that follows a pause of 200 ms** | Built, in `api/src/data/fetch/kafkajs.rs`. A consumer that meets an error pauses for longer before it fetches again. Each connection is refused once, within 15 s of a fence. It needs no floating address. |
+| **Refuse only a fetch that follows a pause of 200 ms** | Built, in `api/src/data/fetch/kafkajs.rs`. A consumer that meets an error pauses for longer before it fetches again. Each connection is refused once, within 15 s of a fence. It needs no floating address. A consumer with `readUncommitted` is not recognised, since other simple clients fetch just so. |
 
 The longest wait in seconds, when one rack of three loses power for 35 s under six groups of each kind. Each pair is one run, side by side on a busy machine.
 

@@ -51,10 +51,13 @@ def idle_kafkajs_holds_up_its_group(cluster: Cluster) -> str | bool:
 
 def kafkajs_waits(cluster: Cluster, members: int) -> str | bool:
     floating(cluster, 3)
+    topic = "t"
+    if members > 1:
+        cluster.create(topic := "narrow")
     program, said = HERE.parents[1] / "crates/shoal/tests/clients/node/waits.js", cluster.folder / "said"
     bootstrap = ",".join(f"10.9.0.10{broker}:9092" for broker in cluster.running)
     with open(said, "w") as out:
-        command = ["node", program, bootstrap, "stock", "plaintext", "writer:write:t:200", *["reader:read:t"] * members]
+        command = ["node", program, bootstrap, "stock", "plaintext", f"writer:write:{topic}:200", *[f"reader:read:{topic}"] * members]
         modules = {"NODE_PATH": str(HERE.parents[1] / "target/node-client/node_modules")}
         clients = subprocess.Popen(command, env={**os.environ, **modules}, stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
     lines = lambda event: [line.split() for line in said.read_text().split("\n")[:-1] if line.startswith(event)]
