@@ -76,7 +76,7 @@ One run from a fresh clone, shortly before release 0.3.0, shared the machine wit
 |---|---|
 | `damage::the_segments_of_a_stopped_broker_are_truncated` | Its broker had been demoted after a turn of 361 ms with 5 ms of CPU, and so led nothing. |
 | `floating::thousands_of_dead_clients…` | 35 of 100 live clients were reset in time. The broker had lagged by 523 ms just before. We did not trace it further. |
-| `load::a_broker_that_leads_all_the_traffic…` | The leaders never became even. We did not trace it. |
+| `load::a_broker_that_leads_all_the_traffic…` | The loaded broker was demoted, since its peers waited 475 ms for it. It recovered after 25 s and then got no new work for 40 s, which outlasted the test's minute. |
 | `mirror::from_kafka::consumers_change_only…` | Kafka refused a new topic's first batches, and then gave OUT_OF_ORDER_SEQUENCE_NUMBER until the time-out. The seeding now waits for the first record. |
 
 The first three are unchanged.
