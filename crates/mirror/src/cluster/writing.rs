@@ -52,10 +52,9 @@ impl Sink for Cluster {
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
         let produce = async |leader, asked: Vec<Asked<'_, Piece>>| {
             let mut answers = Vec::new();
-            static ROOM: std::sync::LazyLock<tokio::sync::Semaphore> = std::sync::LazyLock::new(|| tokio::sync::Semaphore::new(knob("ROOM", 9999)));
-            for requests in requests_for(&asked).chunks(knob("CHUNK", 99)) {
-                let _room = ROOM.acquire_many(requests.len() as u32).await;
-                self.client.pipeline(leader, requests, |_, response| {
+            let sending = self
+                .client
+                .pipeline(leader, &requests_for(&asked), |_, response| {
                     for topic in response.responses {
                         answers.extend(topic.partition_responses.iter().map(|it| Answer {
                             name: topic.name.clone(),
@@ -65,9 +64,8 @@ impl Sink for Cluster {
                         }));
                     }
                 })
-                .await?;
-            }
-            Ok(answers)
+                .await;
+            sending.map(|()| answers)
         };
         self.ask_leaders(pieces, |piece| &piece.key, produce).await
     }
@@ -127,17 +125,16 @@ impl Sink for Cluster {
 
 /// If one part of a piece is refused, the log does not end where the later parts begin, and they are refused too.
 fn requests_for(asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
-    let most = knob("REQ", REQUEST_BYTES >> 10) << 10;
     let (mut requests, mut bytes, mut count) = (Vec::<ProduceRequest>::new(), 0, 0);
     for Asked { item: Piece { from, batches, .. }, name, id, index, .. } in asked {
         let (mut from, mut rest) = (*from, batches.clone());
         while !rest.is_empty() {
-            if requests.is_empty() || bytes >= most || count == Mirror::MOST_BATCHES {
+            if requests.is_empty() || bytes >= REQUEST_BYTES || count == Mirror::MOST_BATCHES {
                 requests.push(ProduceRequest::default().with_acks(-1).with_timeout_ms(TIMEOUT_MS));
                 (bytes, count) = (0, 0);
             }
             let part = rest.take_while(|batch| {
-                let fits = bytes < most && count < Mirror::MOST_BATCHES;
+                let fits = bytes < REQUEST_BYTES && count < Mirror::MOST_BATCHES;
                 (bytes, count) = if fits { (bytes + batch.size(), count + 1) } else { (bytes, count) };
                 fits
             });
@@ -156,4 +153,3 @@ fn requests_for(asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
     }
     requests
 }
-fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
