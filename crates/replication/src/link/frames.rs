@@ -14,7 +14,7 @@ const SHARED_FROM: Threshold<usize> = threshold!("replication: bytes of a shared
 pub const LARGEST_FRAME: usize = 128 << 20;
 /// A frame of this length takes no further message.
 const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 8 << 20, 256);
-/// A frame begins with room for twice the last, up to this.
+/// A frame begins with room for twice the last, up to this. A longer one goes on in a new piece, which saves copying it.
 const MOST_RESERVED: usize = 256 << 10;
 
 #[derive(Default)]
@@ -30,6 +30,8 @@ impl FrameWriter {
         if self.frame.len() + self.tail.len() >= FULL_FRAME.get() {
             self.close_tail();
             self.full.push(std::mem::take(&mut self.frame));
+        } else if self.tail.len() + 2 * SHARED_FROM.get() > MOST_RESERVED {
+            self.close_tail();
         }
         if self.tail.is_empty() {
             self.tail.reserve((2 * self.last_tail_bytes).clamp(256, MOST_RESERVED));

@@ -275,6 +275,10 @@ impl Producer {
 
     /// Lets go of the batches that it can no longer send again.
     fn trim(&mut self, committed: Offset) {
+        // A mirror leaves thousands uncommitted, and a search through those would miss the cache at each step.
+        if self.sent.get(REMEMBERED).is_none_or(|sent| sent.end_offset() > committed) {
+            return;
+        }
         let settled = self.sent.partition_point(|sent| sent.end_offset() <= committed);
         let (old, mut kept) = (settled.saturating_sub(REMEMBERED), 0);
         for at in 0..old {

@@ -281,7 +281,7 @@ impl Tail {
     /// The next leader compares the batches that are not committed, and must be able to when this disk's reads hang.
     fn keep_fingerprints(&mut self, count: usize, committed: Offset) {
         self.evicted.retain(|it| it.end > committed);
-        for number in self.first_ending_after(committed)..count {
+        for number in self.first_ending_after(committed).max(count.saturating_sub(FINGERPRINTS_KEPT))..count {
             match Fingerprint::of(BatchHeader::of_verified(self.bytes_of(&self.batches[number]))) {
                 Some(fingerprint) => self.evicted.push(fingerprint),
                 None => self.evicted.clear(),

@@ -456,6 +456,10 @@ impl Wal {
         if self.gathering.is_empty() {
             return;
         }
+        // A backlog's frames are all as long, and growing to that would copy each once more.
+        if self.gathered_weight >= FRAME_WEIGHT.get() {
+            self.spare_payload.reserve((self.gathering.len() - self.gathering.large_bytes) / 8 * 9);
+        }
         let next = Payload::reusing(mem::take(&mut self.spare_payload));
         let (mut payload, weight) =
             (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
