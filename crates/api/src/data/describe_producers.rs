@@ -36,7 +36,9 @@ impl Handler for DescribeProducersRequest {
                         count += producers.len();
                         response.with_active_producers(producers)
                     }
-                    Err(ErrorCode::UnknownTopicOrPartition) => response.with_error_code(missing(&topic.name).code()),
+                    Err(ErrorCode::UnknownTopicOrPartition) => {
+                        response.with_error_code(missing(&topic.name).code())
+                    }
                     Err(error) => response.with_error_code(error.code()),
                 }
             });

@@ -77,7 +77,9 @@ impl Producer {
     /// Whether it may be waiting, and would find a coordinator if it looked.
     fn should_search(&self, now: Moment, image: &Image) -> bool {
         let spared_in = [self.arrived_in, self.excused_in.filter(|_| now < self.awaited_until)];
-        image.partition(self.home).is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
+        image
+            .partition(self.home)
+            .is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
     }
 
     fn rank(&self) -> Rank {
@@ -100,8 +102,10 @@ impl HangUps {
             self.forget(connection);
             let fingerprint = Fingerprint(crc32c(client.as_bytes()));
             let (transactional_id, remembers) = (None, Remembered::Unknown);
-            self.clients
-                .insert(connection, Client { fingerprint, greeted: now, alarm: now, transactional_id, remembers });
+            self.clients.insert(
+                connection,
+                Client { fingerprint, greeted: now, alarm: now, transactional_id, remembers },
+            );
             self.set_alarm(connection, now + PATIENCE);
         }
     }
@@ -112,10 +116,23 @@ impl HangUps {
     }
 
     pub fn expect_offsets(&mut self, expected: ExpectedOffsets) {
-        let ExpectedOffsets { transactional_id: id, producer: epoch, fingerprint, home, awaited_until } = expected;
+        let ExpectedOffsets { transactional_id: id, producer: epoch, fingerprint, home, awaited_until } =
+            expected;
         self.take(&id);
         let (connection, arrived_in, excused_in, hang_ups) = Default::default();
-        self.put(id, Producer { epoch, fingerprint, connection, home, arrived_in, excused_in, awaited_until, hang_ups });
+        self.put(
+            id,
+            Producer {
+                epoch,
+                fingerprint,
+                connection,
+                home,
+                arrived_in,
+                excused_in,
+                awaited_until,
+                hang_ups,
+            },
+        );
     }
 
     /// The producer has added something to its transaction over this connection.
@@ -168,9 +185,12 @@ impl HangUps {
         };
         let ended = is_over.then(|| self.take(id)).flatten();
         let Some(Client { remembers, .. }) = self.clients.get_mut(&connection) else { return };
-        let is_not_lost = matches!(question, Question::End { commits: true, .. } | Question::Init { was: None, .. });
+        let is_not_lost =
+            matches!(question, Question::End { commits: true, .. } | Question::Init { was: None, .. });
         match (ended, *remembers) {
-            (Some((_, Producer { home, arrived_in: Some(epoch), .. })), _) => *remembers = Remembered::LeaderOf(home, epoch),
+            (Some((_, Producer { home, arrived_in: Some(epoch), .. })), _) => {
+                *remembers = Remembered::LeaderOf(home, epoch)
+            }
             (_, Remembered::Unknown) if is_not_lost => *remembers = Remembered::Nobody,
             _ => {}
         }
@@ -225,7 +245,8 @@ impl HangUps {
     /// Of the producers that may have opened such a connection, one with the fewest hang-ups.
     fn awaited(&self, fingerprint: Fingerprint, greeted: Moment) -> Option<Arc<str>> {
         (0..MOST_HANG_UPS).find_map(|hang_ups| {
-            let ((rank, id), _) = self.absent.range(((fingerprint, hang_ups, greeted), Arc::default())..).next()?;
+            let ((rank, id), _) =
+                self.absent.range(((fingerprint, hang_ups, greeted), Arc::default())..).next()?;
             ((rank.0, rank.1) == (fingerprint, hang_ups)).then(|| id.clone())
         })
     }

@@ -67,10 +67,13 @@ impl Api {
         message: TransactionMessage,
         replicas: &mut Replicas,
     ) {
-        let is_of = |topic, id: PartitionId| replicas.image().topic(id.topic).is_some_and(|it| it.name == topic);
+        let is_of =
+            |topic, id: PartitionId| replicas.image().topic(id.topic).is_some_and(|it| it.name == topic);
         let is_of_groups = |id| is_of(shoal_groups::TOPIC, id);
         match message {
-            TransactionMessage::Ask { partition, about: About::Verify(id), .. } if is_of(shoal_transactions::TOPIC, partition) => {
+            TransactionMessage::Ask { partition, about: About::Verify(id), .. }
+                if is_of(shoal_transactions::TOPIC, partition) =>
+            {
                 self.transactions.hang_ups.handle_search(now.at, &id);
             }
             TransactionMessage::Ask { serial, producer, partition, about } => {
@@ -147,7 +150,8 @@ impl Api {
 
 /// Tells the id's coordinator that a producer of librdkafka is looking for it.
 pub(crate) fn tell_of_search(now: Now, replicas: &mut Replicas, transactional_id: &str) {
-    if transactional_id.len() <= shoal_transactions::LONGEST_ID && let Some(partition) = shoal_transactions::home_of(replicas.image(), transactional_id)
+    if transactional_id.len() <= shoal_transactions::LONGEST_ID
+        && let Some(partition) = shoal_transactions::home_of(replicas.image(), transactional_id)
         && let Some((coordinator, _)) = replicas.leader_of(partition)
     {
         let about = About::Verify(transactional_id.into());

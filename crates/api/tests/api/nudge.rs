@@ -156,7 +156,9 @@ fn many_consumers_get_longer_polls_so_that_their_cost_is_bounded() {
 #[test]
 fn kafkajs_is_refused_one_fetch_if_it_pauses_soon_after_a_fence() {
     let refused = vec![ErrorCode::NotLeaderOrFollower.code()];
-    for (asks_for_versions, pauses_after, expected) in [(false, 6000, refused), (false, 16_000, vec![]), (true, 6000, vec![])] {
+    for (asks_for_versions, pauses_after, expected) in
+        [(false, 6000, refused), (false, 16_000, vec![]), (true, 6000, vec![])]
+    {
         let mut cluster = Cluster::new(2);
         let request = fetch(&[(0, 0)]).with_session_epoch(-1).with_isolation_level(1).with_max_wait_ms(500);
         let consumer = Consumer { client: cluster.connect(0), version: 11, request };

@@ -22,7 +22,10 @@ const ROUND: Duration = Duration::from_secs(15);
 /// It also fetches over a connection that never asks for versions.
 pub(super) fn may_have_sent(request: &FetchRequest, version: i16) -> bool {
     let first = request.topics.first().and_then(|topic| topic.partitions.first());
-    version == 11 && request.isolation_level == 1 && request.session_epoch == CLOSING_EPOCH && first.is_some_and(|it| it.current_leader_epoch < 0)
+    version == 11
+        && request.isolation_level == 1
+        && request.session_epoch == CLOSING_EPOCH
+        && first.is_some_and(|it| it.current_leader_epoch < 0)
 }
 
 pub(super) struct Rejoins {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, mark};
+use shoal_base::{
+    BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, mark,
+};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use slab::Slab;
 
@@ -55,19 +57,29 @@ impl Markers {
         }
     }
 
-    fn append_once(&mut self, now: Now, id: PartitionId, marker: Marker, replicas: &mut Replicas) -> Result<(), Refusal> {
+    fn append_once(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        marker: Marker,
+        replicas: &mut Replicas,
+    ) -> Result<(), Refusal> {
         let (leading, key) = (replicas.leading(id)?, (id, marker.producer.id));
         let leader_epoch = leading.epoch;
-        let had = self.unconfirmed.get(&key).filter(|it| it.leader_epoch == leader_epoch).map_or(0, |it| it.number);
+        let had =
+            self.unconfirmed.get(&key).filter(|it| it.leader_epoch == leader_epoch).map_or(0, |it| it.number);
         if had < marker.number || leading.log.transactions().open().contains_key(&marker.producer.id) {
             append_lacking(now, id, &[marker], replicas)?;
         }
-        self.unconfirmed.insert(key, Unconfirmed { leader_epoch, number: marker.number.max(had), came: now.at });
+        self.unconfirmed
+            .insert(key, Unconfirmed { leader_epoch, number: marker.number.max(had), came: now.at });
         Ok(())
     }
 
     pub fn handle_written(&mut self, now: Now, waiter: Waiter, is_safe: bool, replicas: &mut Replicas) {
-        if let Some((to, partition, marker)) = self.waiting.try_remove((waiter.0 ^ OURS) as usize).filter(|_| is_safe) {
+        if let Some((to, partition, marker)) =
+            self.waiting.try_remove((waiter.0 ^ OURS) as usize).filter(|_| is_safe)
+        {
             let key = (partition, marker.producer.id);
             if self.unconfirmed.get(&key).is_some_and(|it| it.number <= marker.number) {
                 self.unconfirmed.remove(&key);

@@ -79,7 +79,11 @@ fn after_its_time_out_a_producer_is_awaited_only_once_it_has_asked_some_broker_f
 
     let elsewhere = cluster.connect(1);
     cluster.call(elsewhere, 3, &ApiVersionsRequest::default().with_client_software_name(LIBRDKAFKA.into()));
-    cluster.call(elsewhere, 2, &FindCoordinatorRequest::default().with_key(TRANSACTIONAL_ID.into()).with_key_type(1));
+    cluster.call(
+        elsewhere,
+        2,
+        &FindCoordinatorRequest::default().with_key(TRANSACTIONAL_ID.into()).with_key_type(1),
+    );
     let returned = greeted(&mut cluster, LIBRDKAFKA);
     assert!(is_closed_within(&mut cluster, returned, 1600));
 }
