@@ -76,7 +76,7 @@ One run from a fresh clone, shortly before release 0.3.0, shared the machine wit
 |---|---|
 | `damage::the_segments_of_a_stopped_broker_are_truncated` | Its broker had been demoted after a turn of 361 ms with 5 ms of CPU, and so led nothing. |
 | `floating::thousands_of_dead_clients…` | 35 of 100 live clients were reset in time. The broker had lagged by 523 ms just before. We did not trace it further. |
-| `load::a_broker_that_leads_all_the_traffic…` | The leaders never became even. We did not trace it. |
+| `load::a_broker_that_leads_all_the_traffic…` | The loaded broker was demoted, since its peers waited 475 ms for it. It recovered after 25 s and then got no new work for 40 s, which outlasted the test's minute. |
 | `mirror::from_kafka::consumers_change_only…` | Kafka refused a new topic's first batches, and then gave OUT_OF_ORDER_SEQUENCE_NUMBER until the time-out. The seeding now waits for the first record. |
 
 The first three are unchanged.
@@ -85,6 +85,19 @@ The first three are unchanged.
 
 `quotas::librdkafka_loses_no_write_although…` got 83% of its quota once on a busy machine, and we took that for starvation. It then got 85% in a run from a fresh clone with 41% of the cores idle, as the only failure of 2,244 tests.
 Its requests time out by design, and librdkafka doubles its pause before each new connection. In 14 runs with the client's log, the two slow ones had been without a connection for 2.5 and 3.6 s of the 25.
-With the broker of `757a416d`, one run of 14 was away for 2.1 s, and none failed. The client made two batches a round more often against the new broker, and so timed out more often. We do not know why.
+With the broker of `757a416d`, one run of 14 was away for 2.1 s, and none failed. The client made two batches a round more often against the new broker, and so timed out more often.
+
+The logs of those runs tell why, and it is no fault of the broker's. The client keeps 500 records in its queue, and refills it as answers come. If its first four requests are answered within about 3 ms of each other,
+the refill is one batch. If not, its `linger.ms` of 5 ends amid the refill, and it makes two. Either shape then repeats itself, since each batch is answered as one. The old broker gave those four answers within 2 ms in 14 runs of 14.
+The new one often answers the small ones sooner, ahead of the large. Its answers were 4 ms or more apart in 10 runs of 14, and just those had two batches. Two overlapping waits of 1.25 s meet the client's check, once a second, more often than one.
+
+| Broker | `linger.ms` | Time-outs in 28 s, mean of 14 runs |
+|---|--:|--:|
+| `757a416d` | 5 | 5.1 |
+| The new one, beside it | 5 | 5.4 |
+| The new one, later | 5 | 5.9 |
+| Beside that, with twice that for `sticky.partitioning.linger.ms` | 50 | 4.0 |
+
+With the longer linger 13 runs of 14 kept one batch. All 28 later runs got 98.7 to 99.1% of the quota.
 
 The test's client now keeps that pause at 100 ms. Its limits are the same, and 40 runs of 40 came within 2% of the quota.
