@@ -9,6 +9,8 @@ MTU = 60_000
 # A connection outlives a change of the round trip. So it must be ready for the tunnels' packets, and must use Linux's usual
 # congestion control: BBR would go on sizing its window for the old round trip (journal/backlog-rig.md).
 OF_EVERY_ROUTE = f"advmss {MTU - 40} congctl cubic"
+# Otherwise a switch spends a third of its time on giving its packets' memory back, and getting it again.
+KEEPING_MEMORY = ["env", f"MALLOC_TRIM_THRESHOLD_={1 << 30}"]
 
 
 class Zones(Cluster):
@@ -16,7 +18,7 @@ class Zones(Cluster):
         super().build()
         assert len(self.brokers) < Switch.PORTS
         self.switch = Switch(self.folder)
-        # Each pair has a switch of its own, since one carries only about 800 MB a second.
+        # Each pair has a switch of its own, since one carries only about 1 GB a second.
         for pair in combinations(self.brokers, 2):
             tunnels = [-1] * (len(self.brokers) + 1)
             for broker, other in pair, pair[::-1]:
@@ -24,7 +26,7 @@ class Zones(Cluster):
                 tunnels[broker.node + 1] = tunnel(name)
                 ip([f"link set {name} netns {broker.name}"])
                 ip([f"link set {name} mtu {MTU} txqueuelen 10000 up"], broker.name)
-            self.switch.start(tunnels, on_host("clients", self.load_cores, []))
+            self.switch.start(tunnels, on_host("clients", self.load_cores, KEEPING_MEMORY))
         self.set_round_trips(0)
 
     def set_round_trips(self, ms: float, far_ms: float = 0) -> None:
