@@ -196,12 +196,12 @@ With that, each of these was caught:
 **Only 94 of the 355 were planted,** among them 46 of the 119 that were new or refitted since `2ccb67db`. They had six cores of a machine with a load average of over 100, for an hour. Nearly all name a test of their own:
 of the 180 that need the simulator's own build only three ran, and none that needs real processes. One that fell to the scripts took 20 minutes.
 
-92 were caught. Two got through, and are left so, which `cargo xtask plant` will report:
+92 were caught. Two got through, since each took away only one of two guards:
 
 | Bug | |
 |---|---|
-| `abandoned-admin-request-goes-in` | Its script passes without the lines that it takes away. We suppose that a later guard against late requests drops the request too, and did not trace it. |
-| `lone-voter-ignores-its-memo` | We guessed at a second use of the memo, and let the patch take both away. Its test still passes, so something else keeps that voter waiting, and no test shows that the memo is needed. |
+| `abandoned-admin-request-goes-in` | The request went in, but a connection that has hung up is abandoned at the end of that turn, before any read index can come. `hang_ups::an_admin_request_before_them_is_dropped` now tests the first guard alone. |
+| `lone-voter-ignores-its-memo` | The memo also names the last decision, to which the voter bears witness against its own log. That alone keeps it waiting. The patch now leaves the later voters out of the memo, which both guards read. |
 
 **A patch that applies need not be the bug.** A hunk that only adds lines has nothing to match, so it goes in by its line number, wherever the code has moved. Of nine such patches, six had come to lie in the wrong place.
 All nine now replace a line, and a test demands that of every hunk. `cargo xtask plant --compile` then type-checked all but one in 20 minutes, and found three that no longer compiled. They were mended by reading.

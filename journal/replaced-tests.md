@@ -1039,6 +1039,16 @@ An independent check gave these verdicts, by reading the differences.
 | `quotas::librdkafka_loses_no_write_although…` | [Its client's pause before a new connection is capped](test-pool.md#a-client-that-stayed-away). | The test was wrong, and is as strict on the quota. It no longer shows that a stock client which oversends gets 90% of it. The cap also hides that this client times out more often against the new broker, which is not explained. |
 | `mirror::from_kafka::consumers_change_only…` | The seeding waits for Kafka to take its first record. | As strict. Its first form also spared Shoal in the backup's test, so it now applies only to Kafka. |
 
+## Three faults of the seeds' checks
+
+Each has a script that failed before the change. [rare-seeds-stall](bugs/rare-seeds-stall.md) has the histories.
+
+| Check | Change | Why |
+|---|---|---|
+| No false alarm | "Cannot read" is excused for a broker whose reads the run has made fail, hang or crawl for 9 s on end. | The alarm is promised after 10 s. |
+| A leader within 15 s | A log that was seen without a stamp is no witness for 15 s. | Blank logs wait by design, and the check charged that wait to the next election. |
+| The same | A well controller that is cut only from the other of two copies may keep the partition. | The check had picked the live end of the cut by its id. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -22,5 +22,5 @@ The last row was not traced. It stalls just when the old leader's disk was the s
 | Option, none of them built | |
 |---|---|
 | Read those batches at the start | A start reads no segment, and would hang in place of the comparison. |
-| Keep the fingerprints in the checkpoint | It would mend the third row, for 24 bytes a batch under way and a new field in a stored format. |
+| Keep the fingerprints in the checkpoint | It would mend the third row, for 24 bytes a batch under way. It would be a last field with `Tail::evicted` and the flushed batches above the high watermark, from which a start fills `evicted` again. That is the design to build, at the next cluster version: the bytes of this one are frozen. |
 | Skip the comparison | It is the only guard against a reverted machine. |

@@ -34,18 +34,18 @@ If only the demoted broker has the damaged records, the partition still cannot v
 to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it was to give the address up. A broker now always answers the pulls of a former holder of its own address. The script is
 `floating::a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
 
-**An alarm for records that could be read again** (97015435 at `d6bdc8e`). **This seed still fails.** We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
+**An alarm for records that could be read again** (97015435 at `d6bdc8e`). We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
 copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not
-keep them apart. We have not changed the check, and have kept the story as a script. The trace showed two faults of the system, which are mended:
+keep them apart. The check now excuses that alarm from a broker whose reads the run has troubled for 9 s without a second's break. The script is `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them`. The trace showed two faults of the system, which are mended:
 
 - Once a disk was well, a log's damaged segments were read again one for each half second. A read that succeeds is now followed at once by that of the log's next damage
   (`damage::once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause`).
 - An old report of unreadable records overtook a newer one, and raised seven alarms for records that could be read. Reports now bear their sender's clock, and a controller ignores one that is older than the last that it
   heard (`failover::a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm`). A controller that has only just been elected can still believe one.
 
-**An excuse ended a moment before the election** (110000703 at `d6bdc8e`, not mended). Both followers of a new partition restarted before they had reached its first epoch, so their reports were blank, and the election rightly
+**An excuse ended a moment before the election** (110000703 at `d6bdc8e`). Both followers of a new partition restarted before they had reached its first epoch, so their reports were blank, and the election rightly
 waited for the third replica. That one returned after 18 s and led for 14 ms, which stamped their logs, but fell between two looks of the check. The check then found two witnesses, and counted from the start of the wait.
-We have not changed it.
+A log now counts as a witness once it has been seen with a stamp for 15 s, as a broker does once it has been well for so long. The script is `excuses::logs_that_were_blank_are_due_to_elect_only_once_a_leader_has_stamped_them`.
 
 **Both copies were restored** (7311999 at `4cce615`, not mended). Both disks of a partition with two copies were put back, and it then had no leader. By its trace, that is the documented wait for `shoal force-leader`, which the run gave to other partitions only. We have not shown that.
 
@@ -63,7 +63,8 @@ It is [mended](hung-voter-keeps-a-useless-leader.md).
 ## Seed 150019622, at `c22cd685`
 
 The controller leads a partition of two copies, and the only cut is between it and the other copy. That broker is fenced, and no write can be acknowledged whichever of the two leads.
-The check must count one end of a cut as not live, takes the one with the higher id, and then demands that the other lead. By its trace that is a fault of the check, which we have not changed.
+The check must count one end of a cut as not live, takes the one with the higher id, and then demands that the other lead. That was a fault of the check, which now takes a well controller for the live end in just that case. The script is `excuses::a_controller_that_is_cut_only_from_the_other_copy_may_go_on_leading`.
+Our first script passed without the change. A cut alone fences nobody, and the two then take turns at leading every 10 s. The other must have been fenced before.
 
 ## Seed 150024700, at `c22cd685`
 
@@ -83,4 +84,8 @@ A voter that hears some of the others and not all is no more absent than before.
 ## Seed 180039433, at `6d6a9fe8`
 
 A tiered topic had a retention of 2.3 s. After a blackout, two of a partition's three disks went back, and the third led. The last write came at 70 s, and at 85 s the partition still had records, on a disk or in the store.
-Its start had been about 2,200 records behind its end while it was written to. We have not found the cause, nor whether they would have gone later. Nothing was lost.
+Its start had been about 2,200 records behind its end while it was written to. Nothing was lost.
+
+The blackout was beside the point. A sweep lets half a page of objects expire, and comes once a second. That is 128 objects, but the seed had pages of 32 names and objects of 256 bytes, so expiry fell behind the uploads.
+Local records that expire take all objects with them, but this log was wholly trimmed. A leader now notes when the tier's end last moved, and once that is older than the retention, all go at once.
+The script is `tiers::a_trimmed_partition_expires_at_once_however_many_objects_it_has`. A retention that is shortened only in part still takes a second for each 128 objects of a partition.

@@ -26,6 +26,8 @@ pub struct Expiry {
     /// The offsets on record when the last sweep began. No object before them is left.
     swept: (Offset, Offset),
     oldest: Option<Listed>,
+    /// The tier's end, and when this leader first saw it there. Every object is older.
+    newest: Option<(Offset, ClusterTime)>,
     /// An offset, and the most of the tier's bytes that can lie before it.
     pub counted: Option<Count>,
     /// A new start, and the uptime at which it was found.
@@ -140,6 +142,15 @@ impl Led {
         let oldest_left =
             oldest.and_then(|it| self.time_left(log, time, &it, count_past(self.expiry.counted, &it)));
         let mut start = oldest.filter(|_| oldest_left == Some(Duration::ZERO)).map_or(0, |it| it.until);
+        // A sweep finds only half a page at a time, and a partition that has gone idle may have many.
+        let (end, timestamp) = (self.wanted.end, self.wanted.max_timestamp);
+        self.expiry.newest.take_if(|it| it.0 != end);
+        let newest = Vintage { timestamp, has_undated: true, arrived: self.expiry.newest.get_or_insert((end, time)).1 };
+        let newest_left =
+            retention.max_age.filter(|_| !self.wanted.is_empty()).map(|age| newest.time_until(age, &retention, time));
+        if newest_left == Some(Duration::ZERO) {
+            start = end;
+        }
         // The local records need no store to expire, but those that only the store has must be old enough too.
         let mut remote_left = None;
         if let Some(age) =
@@ -159,7 +170,7 @@ impl Led {
             self.expiry.find(start, time);
         }
         let uncommitted = (furthest < local).then_some(Duration::ZERO);
-        [oldest_left, remote_left, local_left, uncommitted].into_iter().flatten().min()
+        [oldest_left, newest_left, remote_left, local_left, uncommitted].into_iter().flatten().min()
     }
 
     /// Returns whether the start has moved.

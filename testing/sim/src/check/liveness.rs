@@ -26,7 +26,13 @@ const KNOCKS_APART: Duration = ms(1200);
 /// With a longer `auto.gone.after.ms`, the voters' wait and the replicas' may add up to more than is promised.
 const LONGEST_TIMELY_WAIT: Duration = secs(3);
 
+/// After so long a broker raises an alarm for records that nobody can read. It tries them twice a second.
+const UNREADABLE_FOR: Duration = secs(10);
+const TIME_TO_READ_AGAIN: Duration = secs(1);
+
 pub struct Liveness {
+    /// By broker: when its reads began to fail, and when its disk was last seen unwell since.
+    unreadable: BTreeMap<BrokerId, (Duration, Duration)>,
     /// By broker: since when an operator has allowed elections to do without it, by the command or by the setting.
     excused_since: Vec<Option<Duration>>,
     /// By broker: since when it has been well, and in touch with all others that have this.
@@ -43,6 +49,8 @@ pub struct Liveness {
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
+    /// When each replica of those was last seen without a stamp. A leader that gives it one may come and go unseen.
+    unstamped_at: BTreeMap<(PartitionId, BrokerId), Duration>,
     pub(super) cuts: Cuts,
 }
 
@@ -56,8 +64,10 @@ impl Liveness {
             has_exited: vec![false; brokers],
             was_given_up: vec![false; brokers],
             voters_fenced: None,
+            unreadable: BTreeMap::new(),
             majority_since: None,
             leaderless: BTreeMap::new(),
+            unstamped_at: BTreeMap::new(),
             cuts: Cuts::default(),
         }
     }
@@ -84,6 +94,7 @@ impl World {
             }
         }
         self.note_exits();
+        self.note_failing_reads();
         let since = self.checks.liveness.majority_since.unwrap_or(now);
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
@@ -98,6 +109,19 @@ impl World {
     fn is_excused(&self, broker: BrokerId) -> bool {
         self.checks.liveness.excused_since[broker.0 as usize]
             .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
+    }
+
+    fn note_failing_reads(&mut self) {
+        for broker in self.brokers() {
+            let (device, now) = (self.machine(broker).device(Drive::Logs), self.now);
+            let is_slow = device.hung || !device.slowness.is_zero() || !device.delays[JobKind::Reads as usize].is_zero();
+            let (fails, spells) = (device.unreadable, &mut self.checks.liveness.unreadable);
+            let ongoing = spells.get(&broker).filter(|it| now - it.1 <= TIME_TO_READ_AGAIN).map(|it| it.0);
+            if let Some(since) = ongoing.or(fails.then_some(now)).filter(|_| fails || is_slow) {
+                spells.insert(broker, (since, now));
+                self.checks.long_unreadable.extend((now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR).then_some(broker));
+            }
+        }
     }
 
     fn note_exits(&mut self) {
@@ -188,13 +212,19 @@ impl World {
         for (id, partition) in image.partitions() {
             if partition
                 .leader
-                .is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition))
+                .is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition) || self.is_the_live_end(it, partition))
             {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
             let outage = before.get(&id).copied().filter(same_outage).unwrap_or((self.now, partition.epoch));
             self.checks.liveness.leaderless.insert(id, outage);
+            for broker in partition.brokers() {
+                let log = self.process(broker).and_then(|it| it.data.replicas().log(id));
+                if log.is_some_and(|it| it.stamp().is_none()) {
+                    self.checks.liveness.unstamped_at.insert((id, broker), self.now);
+                }
+            }
             if self.now - outage.0 > NEW_LEADER_WITHIN
                 && self.has_successor(id, partition)
                 && self.has_steady_majority()
@@ -226,6 +256,17 @@ impl World {
         matches!(followers[..], [only] if only.replica_state == ReplicaState::Suspect)
             && self.is_registered(leader)
             && self.is_useless(leader)
+    }
+
+    /// One end of a cut is not live. If only a well controller and the other of two copies are cut, it is that other.
+    fn is_the_live_end(&self, leader: BrokerId, partition: &Partition) -> bool {
+        let others = Vec::from_iter(partition.brokers().filter(|&it| it != leader));
+        let cut = self.brokers().filter(|&it| !self.network.joins(leader, it));
+        others.len() == 1
+            && cut.eq(others.iter().copied())
+            && self.process(leader).is_some_and(|it| it.control.status().controller == Some(leader))
+            && self.is_well(leader)
+            && !self.has_lost_its_address(leader)
     }
 
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or
@@ -265,8 +306,7 @@ impl World {
         };
         let members = || steady().filter(|replica| replica.is_in_sync());
         let is_stamped = |broker| {
-            let mut logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
-            logs.all(|(held, log)| held != id || log.stamp().is_some())
+            self.checks.liveness.unstamped_at.get(&(id, broker)).is_none_or(|&at| self.now - at > NEW_LEADER_WITHIN)
         };
         let has_its_disk = |it: &&Replica| !self.lacks_its_disk(it);
         let witnesses = || members().filter(has_its_disk).filter(|it| is_stamped(it.broker));

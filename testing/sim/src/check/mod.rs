@@ -83,6 +83,8 @@ pub(crate) struct Checks {
     pub said_gone: BTreeSet<BrokerId>,
     /// The partitions for which a storm's operator has asked to force a leader.
     pub forced: BTreeSet<TopicPartition>,
+    /// The brokers whose reads have failed, hung or crawled without a break for so long that an alarm is due.
+    pub long_unreadable: BTreeSet<BrokerId>,
 }
 
 impl Checks {
@@ -108,6 +110,7 @@ impl Checks {
             is_unattended: false,
             said_gone: BTreeSet::new(),
             forced: BTreeSet::new(),
+            long_unreadable: BTreeSet::new(),
         }
     }
 
@@ -128,6 +131,7 @@ impl Checks {
         let mut unheard = self.said_gone.union(&self.ever_forgetful);
         alarm.contains("may have been acknowledged")
             && (unheard.any(|broker| alarm.starts_with(&format!("broker {broker} "))) || self.has_taken_over)
+ || self.long_unreadable.iter().any(|it| alarm.starts_with(&format!("broker {it} cannot read ")))
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

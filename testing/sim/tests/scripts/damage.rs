@@ -752,10 +752,8 @@ fn damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader() {
     });
 }
 
-/// See `journal/bugs/rare-seeds-stall.md`. The seeds take each such fault to be too short for an alarm, but do not keep
-/// them apart.
+/// Seed 97015435 of d6bdc8e. Each spell is too short for an alarm, but together they rightly raise one.
 #[test]
-#[should_panic(expected = "nothing was lost, but an alarm says")]
 fn short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A]).await;

@@ -14,6 +14,7 @@ mod cleanup;
 mod cuts;
 mod damage;
 mod deletion;
+mod excuses;
 mod floating;
 mod floods;
 mod follower_reads;

@@ -428,3 +428,17 @@ fn tiering_waits_for_its_cluster_version() {
         assert_eq!(sim.tally_of(JOBS), 0);
     });
 }
+
+/// Seed 180039433 of 6d6a9fe8.
+#[test]
+fn a_trimmed_partition_expires_at_once_however_many_objects_it_has() {
+    let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();
+    script(Setup { lowered, ..with_store(3) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+        (producer.record_bytes, producer.least_record_bytes) = (300, 300);
+        write_and_trim(sim, &partition, &mut producer, 600).await;
+        sim.configure_topic("t", &[("retention.ms", "1000".to_owned())]).await;
+        sim.expect(secs(5), "the start passes them", || tier_of(sim).start == 600).await;
+        sim.expect(secs(5), "they are deleted", || sim.objects().is_empty()).await;
+    });
+}

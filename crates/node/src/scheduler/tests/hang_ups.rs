@@ -57,6 +57,12 @@ fn they_go_in_behind_a_write_that_is_dropped_and_nothing_else_does() {
 }
 
 #[test]
+fn an_admin_request_before_them_is_dropped() {
+    let delete_topics = Bytes::from_static(&[0, 20, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1, 0, 1, b't', 0, 0, 0, 9]);
+    assert_eq!(taken(closed(&[delete_topics, unawaited_write()]), true), [UNAWAITED]);
+}
+
+#[test]
 fn they_go_in_from_a_connection_that_was_reset_even_if_they_need_a_parser() {
     for is_costly in [false, true] {
         let frames = [write_of(3000), unawaited_write(), API_VERSIONS, unawaited_write()];
