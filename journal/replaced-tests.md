@@ -1048,6 +1048,14 @@ Each has a script that failed before the change. [rare-seeds-stall](bugs/rare-se
 | No false alarm | "Cannot read" is excused for a broker whose reads the run has made fail, hang or crawl for 9 s on end. | The alarm is promised after 10 s. |
 | A leader within 15 s | A log that was seen without a stamp is no witness for 15 s. | Blank logs wait by design, and the check charged that wait to the next election. |
 | The same | A well controller that is cut only from the other of two copies may keep the partition. | The check had picked the live end of the cut by its id. |
+## The completion of release 0.3.0
+
+An independent check read each change since `34771c17`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' check of survivors | After a forgotten move, each uploaded record must be read from [its copy in the store](objects-set-aside.md). An object's name used to be enough. | Stricter. It still does not demand that they be served, as it did before it was narrowed. |
+| The model `tiers` | Once a log has lost its history, a missing object also excuses errors at the offsets before it. | **Weaker** by that case, since [such records are now withheld](bugs/forgotten-history-serves-leftovers.md) where they were guessed at. It excuses no wrong record, and a new configuration, with two losses and a missing object, is stricter about those. |
 
 ## What we learnt
 
