@@ -145,9 +145,15 @@ impl Led {
         // A sweep finds only half a page at a time, and a partition that has gone idle may have many.
         let (end, timestamp) = (self.wanted.end, self.wanted.max_timestamp);
         self.expiry.newest.take_if(|it| it.0 != end);
-        let newest = Vintage { timestamp, has_undated: true, arrived: self.expiry.newest.get_or_insert((end, time)).1 };
-        let newest_left =
-            retention.max_age.filter(|_| !self.wanted.is_empty()).map(|age| newest.time_until(age, &retention, time));
+        let newest = Vintage {
+            timestamp,
+            has_undated: true,
+            arrived: self.expiry.newest.get_or_insert((end, time)).1,
+        };
+        let newest_left = retention
+            .max_age
+            .filter(|_| !self.wanted.is_empty())
+            .map(|age| newest.time_until(age, &retention, time));
         if newest_left == Some(Duration::ZERO) {
             start = end;
         }

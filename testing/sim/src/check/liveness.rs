@@ -114,12 +114,16 @@ impl World {
     fn note_failing_reads(&mut self) {
         for broker in self.brokers() {
             let (device, now) = (self.machine(broker).device(Drive::Logs), self.now);
-            let is_slow = device.hung || !device.slowness.is_zero() || !device.delays[JobKind::Reads as usize].is_zero();
+            let is_slow = device.hung
+                || !device.slowness.is_zero()
+                || !device.delays[JobKind::Reads as usize].is_zero();
             let (fails, spells) = (device.unreadable, &mut self.checks.liveness.unreadable);
             let ongoing = spells.get(&broker).filter(|it| now - it.1 <= TIME_TO_READ_AGAIN).map(|it| it.0);
             if let Some(since) = ongoing.or(fails.then_some(now)).filter(|_| fails || is_slow) {
                 spells.insert(broker, (since, now));
-                self.checks.long_unreadable.extend((now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR).then_some(broker));
+                self.checks
+                    .long_unreadable
+                    .extend((now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR).then_some(broker));
             }
         }
     }
@@ -210,10 +214,11 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition
-                .leader
-                .is_some_and(|it| !self.is_gone(it, id, partition) || self.must_stay(it, partition) || self.is_the_live_end(it, partition))
-            {
+            if partition.leader.is_some_and(|it| {
+                !self.is_gone(it, id, partition)
+                    || self.must_stay(it, partition)
+                    || self.is_the_live_end(it, partition)
+            }) {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -306,7 +311,11 @@ impl World {
         };
         let members = || steady().filter(|replica| replica.is_in_sync());
         let is_stamped = |broker| {
-            self.checks.liveness.unstamped_at.get(&(id, broker)).is_none_or(|&at| self.now - at > NEW_LEADER_WITHIN)
+            self.checks
+                .liveness
+                .unstamped_at
+                .get(&(id, broker))
+                .is_none_or(|&at| self.now - at > NEW_LEADER_WITHIN)
         };
         let has_its_disk = |it: &&Replica| !self.lacks_its_disk(it);
         let witnesses = || members().filter(has_its_disk).filter(|it| is_stamped(it.broker));

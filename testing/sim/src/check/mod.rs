@@ -131,7 +131,7 @@ impl Checks {
         let mut unheard = self.said_gone.union(&self.ever_forgetful);
         alarm.contains("may have been acknowledged")
             && (unheard.any(|broker| alarm.starts_with(&format!("broker {broker} "))) || self.has_taken_over)
- || self.long_unreadable.iter().any(|it| alarm.starts_with(&format!("broker {it} cannot read ")))
+            || self.long_unreadable.iter().any(|it| alarm.starts_with(&format!("broker {it} cannot read ")))
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

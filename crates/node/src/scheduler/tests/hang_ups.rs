@@ -58,7 +58,8 @@ fn they_go_in_behind_a_write_that_is_dropped_and_nothing_else_does() {
 
 #[test]
 fn an_admin_request_before_them_is_dropped() {
-    let delete_topics = Bytes::from_static(&[0, 20, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1, 0, 1, b't', 0, 0, 0, 9]);
+    let delete_topics =
+        Bytes::from_static(&[0, 20, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1, 0, 1, b't', 0, 0, 0, 9]);
     assert_eq!(taken(closed(&[delete_topics, unawaited_write()]), true), [UNAWAITED]);
 }
 
