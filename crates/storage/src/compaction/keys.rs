@@ -152,7 +152,9 @@ impl Keys {
                 }
                 match is_noted {
                     true => bucket.noted.extend(self.distinct.0.drain()),
-                    false => (bucket.noted, bucket.latest.0) = (Vec::new(), self.distinct.0.drain().collect()),
+                    false => {
+                        (bucket.noted, bucket.latest.0) = (Vec::new(), self.distinct.0.drain().collect())
+                    }
                 }
             }
             if is_noted {
@@ -175,7 +177,8 @@ impl Keys {
         self.scratch.write(disk)?;
         let mut bytes = Vec::new();
         while let Some(bucket) = self.buckets.last_mut() {
-            let spilled = bucket.spills.iter().filter(|it| it.is_noted).map(|it| it.len as usize / SPILLED_BYTES);
+            let spilled =
+                bucket.spills.iter().filter(|it| it.is_noted).map(|it| it.len as usize / SPILLED_BYTES);
             bucket.latest.0.reserve(bucket.noted.len() + spilled.sum::<usize>());
             bucket.latest.note_all(bucket.noted.drain(..), &mut self.dropped);
             while let Some(spill) = bucket.spills.pop_front() {
