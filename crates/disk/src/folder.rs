@@ -361,6 +361,10 @@ impl File for FolderFile {
         }
     }
 
+    fn has_writers(&self) -> bool {
+        self.turns.has_writers()
+    }
+
     fn take_turn(&self, wanted: usize) -> Turn<'_> {
         self.turns.take(wanted)
     }

@@ -87,6 +87,11 @@ pub trait File: Send + Sync {
         Turn::free(wanted)
     }
 
+    /// Whether old data must take turns just now.
+    fn has_writers(&self) -> bool {
+        false
+    }
+
     /// As [`File::read_at`], for old data.
     fn read_in_turns(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
         let mut done = 0;

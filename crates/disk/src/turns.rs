@@ -57,12 +57,16 @@ impl Turns {
         }
     }
 
+    pub fn has_writers(&self) -> bool {
+        self.state().last_sync.is_some_and(|at| at.elapsed() < IDLE)
+    }
+
     pub fn take(&self, wanted: usize) -> Turn<'_> {
-        let _next = self.next.lock().expect("nothing panics under this lock");
-        let state = self.state();
-        if state.last_sync.is_none_or(|at| at.elapsed() >= IDLE) {
+        if !self.has_writers() {
             return Turn::free(wanted);
         }
+        let _next = self.next.lock().expect("nothing panics under this lock");
+        let state = self.state();
         let depth = state.depth.bytes();
         let bytes = wanted.min(state.depth.turn_bytes());
         let is_full = |state: &mut State| state.bytes + bytes > depth;

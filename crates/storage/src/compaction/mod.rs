@@ -24,6 +24,8 @@ use crate::trouble::Trouble;
 const INFLATED_TO_READ: u64 = 8;
 /// Or once it has opened so many segments.
 const MOST_SEGMENTS: u64 = 8;
+/// The device works on these while the processor works on one.
+const SLICES_READ_AHEAD: u64 = 3;
 /// A segment that loses no record is still copied if one part in so many is empty batches.
 const EMPTY_SHARE: u64 = 8;
 
@@ -228,6 +230,7 @@ impl Pass {
         };
         let mut scan = Scan::new(disk, input, self.cursor, i64::MIN).map_err(stop)?;
         self.spent += self.limits.slice / MOST_SEGMENTS;
+        let mut ahead = Some((SLICES_READ_AHEAD * self.limits.slice) as usize);
         while let Some(batch) = scan.next().map_err(stop)? {
             if scan.offset() <= self.cursor {
                 continue;
@@ -236,6 +239,7 @@ impl Pass {
                 self.cursor = self.cursor.max(until);
                 return Ok(());
             }
+            ahead.take().into_iter().for_each(|bytes| scan.read_ahead(bytes));
             let read = batch.len() as u64;
             let ControlFlow::Continue(inflated) = visit(self, batch).map_err(Stop::Trouble)? else {
                 return Ok(());

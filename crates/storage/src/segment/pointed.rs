@@ -50,15 +50,19 @@ impl Pointed {
             });
             self.announced = fitting.clone().count().saturating_sub(1);
             if self.announced > 0 {
-                for (spot, len) in merged(fitting) {
-                    self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
-                }
+                self.announce(disk, fitting);
                 // The turn lasts until the device has come to them.
                 file.read_at(spot.extent(size).start, &mut [0])?;
             }
         }
         let bytes = Bytes::from(spot.read(&*file, len)?);
         Ok(self.held.insert((spot, bytes)).1.slice(..size))
+    }
+
+    pub fn announce(&mut self, disk: &dyn Disk, batches: impl Iterator<Item = (Spot, usize)>) {
+        for (spot, len) in merged(batches) {
+            self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
+        }
     }
 
     fn file(&mut self, disk: &dyn Disk, spot: Spot) -> io::Result<Arc<dyn File>> {

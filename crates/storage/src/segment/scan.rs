@@ -220,6 +220,18 @@ impl<'a> Scan<'a> {
         self.offset
     }
 
+    /// Has the device begin with about so many further bytes, unless writers would wait behind them.
+    pub fn read_ahead(&mut self, bytes: usize) {
+        if self.is_wary || self.file.has_writers() {
+            return;
+        }
+        let mut pointed = pointed_by(&self.ahead, &self.segment, self.position, self.until, bytes).peekable();
+        match pointed.peek() {
+            Some(_) => self.pointed.announce(self.disk, pointed),
+            None => self.file.expect_read(self.position..self.file_size.min(self.position + bytes as u64)),
+        }
+    }
+
     /// May pass over batches that were not asked for, and over damage among them.
     pub fn next(&mut self) -> Result<Option<Batch>, ScanError> {
         loop {
@@ -370,18 +382,11 @@ impl<'a> Scan<'a> {
     fn follow_pointer(&mut self, size: usize) -> Result<Batch, Fault> {
         let (header, spot) =
             (&self.ahead[SEAL..][..BatchHeader::SIZE], spot_of(&self.ahead).ok_or(Fault::Bad)?);
-        let (segment, room) = (&self.segment, self.room.min(MOST_ANNOUNCED).saturating_sub(size));
-        let until = self.until;
-        let pointers = self.ahead.chunks_exact(POINTER).zip((self.position..).step_by(POINTER)).skip(1);
-        let later = pointers.scan(if self.is_wary { 0 } else { room }, |room, (bytes, position)| {
-            let entry = Entry::read(bytes, segment, position)
-                .filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
-            *room = room.checked_sub(entry.size)?;
-            Some((spot_of(bytes)?, entry.size))
-        });
-        let mut bytes = match self.pointed.read(self.disk, (spot, size), later.clone()).map_err(Fault::from) {
+        let room = if self.is_wary { 0 } else { self.room.min(MOST_ANNOUNCED) };
+        let later = || pointed_by(&self.ahead, &self.segment, self.position, self.until, room).skip(1);
+        let mut bytes = match self.pointed.read(self.disk, (spot, size), later()).map_err(Fault::from) {
             // A bad block further on says nothing of this batch.
-            Err(Fault::Bad | Fault::Refused(_)) if later.clone().next().is_some() => {
+            Err(Fault::Bad | Fault::Refused(_)) if later().next().is_some() => {
                 self.is_wary = true;
                 return self.follow_pointer(size);
             }
@@ -434,4 +439,21 @@ impl<'a> Scan<'a> {
 fn spot_of(pointer: &[u8]) -> Option<Spot> {
     let mut rest = &pointer[SEAL + BatchHeader::SIZE..];
     Some(Spot { file: SharedFile(rest.get_u32_le()), position: NonZeroU32::new(rest.get_u32_le())? })
+}
+
+/// Where the pointers lead that `bytes` start with, as far as their batches fit in `room` and end by `until`.
+fn pointed_by(
+    bytes: &[u8],
+    segment: &Segment,
+    position: u64,
+    until: Offset,
+    room: usize,
+) -> impl Iterator<Item = (Spot, usize)> + Clone {
+    let pointers = bytes.chunks_exact(POINTER).zip((position..).step_by(POINTER));
+    pointers.scan(room, move |room, (bytes, position)| {
+        let entry =
+            Entry::read(bytes, segment, position).filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
+        *room = room.checked_sub(entry.size)?;
+        Some((spot_of(bytes)?, entry.size))
+    })
 }
