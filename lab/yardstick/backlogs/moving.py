@@ -92,6 +92,7 @@ def rebuild_alone(session: Session) -> Iterator[Json]:
 
 def away(session: Session) -> Iterator[Json]:
     session.part_zones()
+    session.delete("old")
     session.create({"old": [[0, 1, 2]]})
     writer, large = session.client("java"), {"batch.size": 10**6, "linger.ms": 30}
     session.write("old", writer, "begin_writing", rate=3000, bytes=10_000, producers=6, settings=large)
