@@ -153,8 +153,9 @@ impl DataLoop {
         crate::recycling::begin_on_this_thread();
         let mut this = Box::new(self);
         loop {
+            this.io_threads.review(clock::moment(), this.clients.scheduler.backlog());
             match this.begin_turn() {
-                Some(sync) if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
+                Some(sync) if this.has_time_to_spare() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
                 sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
@@ -165,10 +166,14 @@ impl DataLoop {
         }
     }
 
+    /// The turns of one that has I/O threads are short too, but those would wait for it.
+    fn has_time_to_spare(&self) -> bool {
+        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed()
+    }
+
     fn stand_by(standby: &Standby<Box<Self>>) {
         loop {
             let mut this = standby.take_over();
-            this.io_threads.take_over();
             this.deadline = Some(Moment::START);
             while !standby.is_wanted_back() {
                 this.begin_turn().into_iter().for_each(|sync| this.disk.run(sync));
@@ -185,7 +190,6 @@ impl DataLoop {
         self.reactor.wait(self.deadline, &mut self.mail);
         self.turn_began = clock::moment();
         self.take_in();
-        self.io_threads.review(self.turn_began, self.clients.scheduler.backlog());
         self.plane.next_sync(clock::now())
     }
 
@@ -193,10 +197,7 @@ impl DataLoop {
         let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let done = DataMail::Input(DataInput::Disk(sync()));
-        let (mut this, was_taken) = standby.pick_up(|| mailbox.send(done));
-        if was_taken {
-            this.io_threads.take_over();
-        }
+        let mut this = standby.pick_up(|| mailbox.send(done));
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
         this

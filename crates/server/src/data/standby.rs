@@ -44,14 +44,13 @@ impl<T> Standby<T> {
         timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &time).expect("a timer can be set");
     }
 
-    /// `wake` must make the standby finish a turn, if that has taken over. Also says whether it had.
-    pub fn pick_up(&self, wake: impl FnOnce()) -> (T, bool) {
+    /// `wake` must make the standby finish a turn, if that has taken over.
+    pub fn pick_up(&self, wake: impl FnOnce()) -> T {
         let mut place = self.place();
         wake();
         loop {
             match std::mem::replace(&mut *place, Place::Taken) {
-                Place::PutDown(state) => return (state, false),
-                Place::GivenBack(state) => return (state, true),
+                Place::PutDown(state) | Place::GivenBack(state) => return state,
                 Place::Taken | Place::Wanted => *place = Place::Wanted,
             }
             place = self.given_back.wait(place).expect("a panic ends the process");
@@ -107,11 +106,11 @@ mod tests {
             for number in 0..100 {
                 standby.put_down(number, Duration::from_secs(600));
                 thread::yield_now();
-                assert_eq!(standby.pick_up(|| {}), (number, false));
+                assert_eq!(standby.pick_up(|| {}), number);
             }
             standby.put_down(100, Duration::from_micros(1));
             both.wait();
-            assert_eq!(standby.pick_up(|| _ = both.wait()), (101, true));
+            assert_eq!(standby.pick_up(|| _ = both.wait()), 101);
         });
     }
 }

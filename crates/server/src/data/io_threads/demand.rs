@@ -1,19 +1,23 @@
-//! How many I/O threads a broker's load is worth. They come within a moment, and go one at a time.
+//! How many I/O threads a broker's load is worth. They come within a moment, and go more slowly.
 
+use std::mem;
 use std::time::Duration;
 
 use shoal_base::Moment;
 
 const WINDOW: Duration = Duration::from_millis(50);
 /// The data thread gives its sockets away when it uses this share of a core.
-const BUSY: f64 = 0.8;
+const BUSY: f64 = 0.9;
 /// Or when more clients than this wait, since one turn would not serve them all.
 const CROWD: usize = 64;
 /// A thread's requests wait for all its other sockets, so another is added well before it is saturated.
 const BUSY_THREAD: f64 = 0.6;
-/// One goes once the others could long have done all its work within this share of their time.
+/// One goes once the others could have done all its work within this share of their time.
 const CALM: f64 = 0.4;
-const CALM_FOR: Duration = Duration::from_secs(1);
+/// All go once they and the data thread together take less than this. Without the hand-overs it needs less still.
+const FITS_ONE_THREAD: f64 = 0.8;
+/// Both go by the mean over this time for each thread, since every load has busy moments.
+const CALM_FOR: Duration = Duration::from_millis(200);
 
 /// CPU time so far. It does not grow while the process is paused, or waits for a core.
 #[derive(Clone, Copy, Default)]
@@ -22,13 +26,32 @@ pub struct Cpu {
     pub io_threads: Duration,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    at: Moment,
+    cpu: Cpu,
+}
+
+impl Reading {
+    /// How many cores the data thread and the I/O threads have used.
+    fn since(self, before: Self) -> (f64, f64) {
+        let cores = |cpu: Duration| cpu.div_duration_f64(self.at - before.at);
+        (
+            cores(self.cpu.data_thread - before.cpu.data_thread),
+            cores(self.cpu.io_threads - before.cpu.io_threads),
+        )
+    }
+}
+
 #[derive(Default)]
 pub struct Demand {
     pub threads: usize,
     pub most: usize,
-    read_at: Moment,
-    reading: Cpu,
-    needed_at: Moment,
+    window: Reading,
+    /// In this window.
+    fewest_waiting: usize,
+    /// From when the last thread came, or it was last asked whether one can go.
+    long_window: Reading,
 }
 
 impl Demand {
@@ -36,38 +59,32 @@ impl Demand {
         Self { most, ..Self::default() }
     }
 
-    /// Another thread, which has used so much CPU time, is the data thread from now on.
-    pub fn change_data_thread(&mut self, cpu: Duration) {
-        self.reading.data_thread = cpu;
-    }
-
     pub fn review(&mut self, now: Moment, waiting_clients: usize, cpu: impl FnOnce() -> Cpu) {
-        if self.most == 0 {
-            return;
-        }
         if waiting_clients > CROWD {
-            (self.threads, self.needed_at) = (self.threads.max(1), now);
+            self.threads = self.threads.max(1).min(self.most);
         }
-        let elapsed = now - self.read_at;
-        if elapsed < WINDOW {
+        self.fewest_waiting = self.fewest_waiting.min(waiting_clients);
+        if self.most == 0 || now - self.window.at < WINDOW {
             return;
         }
-        let (before, reading) = (self.reading, cpu());
-        (self.read_at, self.reading) = (now, reading);
-        let data = (reading.data_thread - before.data_thread).div_duration_f64(elapsed);
-        let io = (reading.io_threads - before.io_threads).div_duration_f64(elapsed);
-        // With two, the data thread has no socket left to give.
-        let is_short =
-            self.threads < 2 && data >= BUSY || self.threads > 0 && io >= BUSY_THREAD * self.threads as f64;
-        let could_spare = match self.threads {
-            0 | 1 => data + io < 0.75 * BUSY,
-            2 => data < CALM && io < CALM,
-            threads => io < CALM * (threads - 1) as f64,
+        let reading = Reading { at: now, cpu: cpu() };
+        let (data, io) = reading.since(mem::replace(&mut self.window, reading));
+        let is_crowded = mem::replace(&mut self.fewest_waiting, usize::MAX) > CROWD;
+        let is_short = match self.threads {
+            0 => data >= BUSY,
+            1 => data >= BUSY || io >= BUSY_THREAD,
+            // The data thread has no socket left to give.
+            threads => io >= BUSY_THREAD * threads as f64,
         };
-        if is_short || !could_spare {
-            (self.threads, self.needed_at) = (self.most.min(self.threads + usize::from(is_short)), now);
-        } else if now - self.needed_at >= CALM_FOR {
-            (self.threads, self.needed_at) = (self.threads.saturating_sub(1), now);
+        if is_short || is_crowded {
+            (self.threads, self.long_window) = (self.most.min(self.threads + usize::from(is_short)), reading);
+        } else if now - self.long_window.at >= CALM_FOR * self.threads as u32 {
+            let (data, io) = reading.since(mem::replace(&mut self.long_window, reading));
+            self.threads = match self.threads {
+                _ if data + io < FITS_ONE_THREAD => 0,
+                threads @ 3.. if io < CALM * (threads - 1) as f64 => threads - 1,
+                threads => threads,
+            };
         }
     }
 }
@@ -99,12 +116,34 @@ mod tests {
     fn threads_come_with_the_load_and_go_with_it() {
         let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
         assert_eq!(broker.after(100, 0.4, 0.3), 0);
-        assert_eq!(broker.after(1, 0.55, 0.3), 1);
-        assert_eq!(broker.after(100, 0.4, 0.3), 1, "a load near the limit does not flap");
+        assert_eq!(broker.after(1, 0.65, 0.3), 1);
+        assert_eq!(broker.after(100, 0.55, 0.3), 1, "a load near the limit does not flap");
         assert_eq!(broker.after(6, 2.5, 0.7), 5);
         assert_eq!(broker.after(6, 20.0, 1.0), 7);
         assert_eq!(broker.after(10, 0.0, 0.0), 7, "a pause takes none away");
         assert_eq!(broker.after(200, 0.2, 0.1), 0);
+    }
+
+    #[test]
+    fn busy_moments_of_a_moderate_load_keep_no_thread() {
+        let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
+        assert_eq!(broker.after(2, 0.5, 1.0), 2);
+        for _ in 0..5 {
+            broker.after(4, 0.2, 0.45);
+            broker.after(1, 0.35, 0.5);
+        }
+        assert_eq!(broker.0.threads, 0);
+    }
+
+    #[test]
+    fn a_crowd_brings_a_thread_at_once_and_keeps_it_only_while_it_lasts() {
+        let mut demand = Demand::up_to(7);
+        let mut turn = |number, waiting| {
+            demand.review(Moment::START + WINDOW / 10 * number, waiting, Cpu::default);
+            demand.threads
+        };
+        assert!((0..100).all(|number| turn(number, 2 * CROWD) == 1));
+        assert!((100..160).any(|number| turn(number, 0) == 0));
     }
 
     #[test]

@@ -31,6 +31,8 @@ use crate::events::Mailbox;
 pub const MOST_THREADS: usize = 8;
 /// A write passes an I/O thread ten times, so those let work gather for only this share of the data thread's time.
 const PACE_SHARE: u32 = 8;
+/// They may take all of it up to here, since a shorter sleep costs more than it gathers.
+const SHORT_PACE: Duration = Duration::from_micros(150);
 /// On two cores the one I/O thread is full long before the data thread is, so that keeps one client in so many.
 const STAYING_ON_TWO_CORES: u64 = 4;
 
@@ -53,7 +55,7 @@ impl IoThreads {
         Self { demand: Demand::up_to(most), threads: Vec::new(), new: Vec::new(), cpu_nanos: Arc::default() }
     }
 
-    /// To be called once a turn.
+    /// To be called once a turn, and always by the same thread, whose CPU time it reads.
     pub fn review(&mut self, now: Moment, waiting_clients: usize) {
         self.demand.review(now, waiting_clients, || Cpu {
             data_thread: clock::thread_cpu(),
@@ -62,9 +64,8 @@ impl IoThreads {
         self.demand.threads = self.make(self.demand.threads);
     }
 
-    /// To be called by a thread that becomes the data thread.
-    pub fn take_over(&mut self) {
-        self.demand.change_data_thread(clock::thread_cpu());
+    pub fn are_employed(&self) -> bool {
+        self.demand.threads > 0
     }
 
     #[cfg(test)]
@@ -100,7 +101,7 @@ impl IoThreads {
                 mailbox.send(Orders {
                     clients: clients.take(),
                     links: mem::take(links),
-                    pace: pace / PACE_SHARE,
+                    pace: pace.min(SHORT_PACE).max(pace / PACE_SHARE),
                 });
                 sent += 1;
             }
