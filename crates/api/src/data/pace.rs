@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Threshold, threshold};
-use shoal_metadata::Settings;
+use shoal_replication::Replicas;
 
 use super::congestion::Congestion;
 use crate::ConnectionId;
@@ -18,6 +18,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
+/// A turn costs a sync, and a packet for each partner. With so many requests for each of those, more would save next to nothing.
+const ENOUGH: u32 = 8;
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
 /// trickles then take less of it from writers.
 const TURNS_A_TRICKLE: u32 = 4;
@@ -35,11 +37,12 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub fn note_request(&mut self, now: Moment, from: ConnectionId, settings: &Settings) {
+    pub fn note_request(&mut self, now: Moment, from: ConnectionId, replicas: &Replicas) {
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
-            let longest = self.congestion.review(settings);
-            self.wait = wait_for(self.requests, self.producers.len() as u32, elapsed, longest);
+            let longest = self.congestion.review(replicas.image().settings());
+            let (producers, partners) = (self.producers.len() as u32, replicas.partners().len() as u32);
+            self.wait = wait_for(self.requests, producers, partners, elapsed, longest);
             self.between_turns = elapsed / self.turns.max(1);
             (self.window_start, self.requests, self.turns) = (now, 0, 0);
             self.producers.clear();
@@ -73,9 +76,10 @@ impl Pace {
     }
 }
 
-fn wait_for(requests: u32, producers: u32, elapsed: Duration, longest: Duration) -> Duration {
+fn wait_for(requests: u32, producers: u32, partners: u32, elapsed: Duration, longest: Duration) -> Duration {
     let between_requests = elapsed / requests.max(1);
-    let wait = longest.min(between_requests * producers / SHARE);
+    let wait =
+        longest.min(between_requests * producers / SHARE).min(between_requests * ENOUGH * (partners + 1));
     if wait >= between_requests * WORTHWHILE.get() { wait } else { Duration::ZERO }
 }
 
@@ -87,10 +91,16 @@ mod tests {
 
     #[test]
     fn only_many_unhurried_producers_are_made_to_wait() {
-        let wait = |requests, producers| wait_for(requests, producers, WINDOW, LONGEST).as_micros();
+        let wait = |requests, producers| wait_for(requests, producers, 2, WINDOW, LONGEST).as_micros();
         assert_eq!(wait(400, 120), 1000, "many producers, each now and then");
         assert_eq!(wait(100, 100), 0, "too few requests to gather");
         assert_eq!(wait(3_000, 8), 0, "a few producers, however eager");
         assert_eq!(wait(10_000, 60), 50, "many that send as soon as they are answered");
+    }
+
+    #[test]
+    fn a_heavy_load_waits_only_until_each_packet_has_enough_requests() {
+        let wait = |partners| wait_for(5_000, 1_000, partners, WINDOW, LONGEST).as_micros();
+        assert_eq!([2, 4, 20].map(wait), [480, 800, 1000]);
     }
 }

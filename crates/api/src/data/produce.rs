@@ -174,7 +174,7 @@ fn check(
 
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        api.pace.note_request(now.at, to.connection, replicas.image().settings());
+        api.pace.note_request(now.at, to.connection, replicas);
         let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;

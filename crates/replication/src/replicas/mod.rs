@@ -148,6 +148,10 @@ impl Replicas {
         self.cx.store.producer_usage()
     }
 
+    pub fn partners(&self) -> &[BrokerId] {
+        &self.partners
+    }
+
     pub fn store(&self) -> &Store {
         &self.cx.store
     }
