@@ -12,6 +12,8 @@ use crate::{Allowance, Codec, RecordError, varint};
 pub const MAX_INFLATED_BYTES: usize = 64 << 20;
 
 const READ_AHEAD: usize = 16 << 10;
+/// A window begins with room for this many times its compressed bytes, so that it seldom grows.
+const USUAL_RATIO: usize = 4;
 /// A few compressed bytes can yield megabytes, so the time is also looked at whenever this many have come out.
 const LONGEST_STEP: usize = 256 << 10;
 
@@ -75,7 +77,7 @@ impl<'a> Records<'a> {
                 Source::Packed(Window {
                     stream,
                     is_overdue,
-                    bytes: Vec::new(),
+                    bytes: Vec::with_capacity(READ_AHEAD.min(USUAL_RATIO * body.len())),
                     consumed: 0,
                     inflated: 0,
                     limit,
