@@ -22,12 +22,12 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// As for a write, which most of them get. A line that was fetched for reading must be asked for again.
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn prefetch_line(address: *const u8) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    // SAFETY: every x86-64 processor has SSE, and a prefetch neither faults nor changes memory.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
+    // SAFETY: a prefetch neither faults nor changes memory.
+    unsafe { std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags)) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
