@@ -1036,8 +1036,26 @@ An independent check gave these verdicts, by reading the differences.
 
 | Test | Change | An independent reading |
 |---|---|---|
-| `quotas::librdkafka_loses_no_write_although…` | [Its client's pause before a new connection is capped](test-pool.md#a-client-that-stayed-away). | The test was wrong, and is as strict on the quota. It no longer shows that a stock client which oversends gets 90% of it. The cap also hides that this client times out more often against the new broker, which is not explained. |
+| `quotas::librdkafka_loses_no_write_although…` | [Its client's pause before a new connection is capped](test-pool.md#a-client-that-stayed-away). | The test was wrong, and is as strict on the quota. It no longer shows that a stock client which oversends gets 90% of it. The cap also hides that this client times out more often against the new broker, which that entry explains. |
 | `mirror::from_kafka::consumers_change_only…` | The seeding waits for Kafka to take its first record. | As strict. Its first form also spared Shoal in the backup's test, so it now applies only to Kafka. |
+
+## Three faults of the seeds' checks
+
+Each has a script that failed before the change. [rare-seeds-stall](bugs/rare-seeds-stall.md) has the histories.
+
+| Check | Change | Why |
+|---|---|---|
+| No false alarm | "Cannot read" is excused for a broker whose reads the run has made fail, hang or crawl for 9 s on end. | The alarm is promised after 10 s. |
+| A leader within 15 s | A log that was seen without a stamp is no witness for 15 s. | Blank logs wait by design, and the check charged that wait to the next election. |
+| The same | A well controller that is cut only from the other of two copies may keep the partition. | The check had picked the live end of the cut by its id. |
+## The completion of release 0.3.0
+
+An independent check read each change since `34771c17`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' check of survivors | After a forgotten move, each uploaded record must be read from [its copy in the store](objects-set-aside.md). An object's name used to be enough. | Stricter. It still does not demand that they be served, as it did before it was narrowed. |
+| The model `tiers` | Once a log has lost its history, a missing object also excuses errors at the offsets before it. | **Weaker** by that case, since [such records are now withheld](bugs/forgotten-history-serves-leftovers.md) where they were guessed at. It excuses no wrong record, and a new configuration, with two losses and a missing object, is stricter about those. |
 
 ## What we learnt
 

@@ -144,7 +144,7 @@ The heir now never waits: it opens another socket when one is full, and each rou
 
 In the survey HAProxy probed each broker itself. That is a second failure detector, with no witnesses, and it cut off healthy brokers in 2 of 8 runs. Now each check goes to a port
 of the proxy, which asks the brokers in turn what the cluster has on record. Only the answer "fenced" counts as down. No healthy broker was cut off in 6 runs, each with a
-broker that stalls for two seconds. HAProxy's agent checks would be safer still, since one that fails changes nothing, but they do not speak HTTP, and we did not want another port.
+broker that stalls for two seconds. HAProxy's agent checks would be safer still, since one that fails changes nothing, but they do not speak HTTP, and we did not want another port. [They turned out to need neither](bugs/overloaded-proxy.md), and are used now.
 
 ### A reload
 
@@ -169,7 +169,7 @@ Earlier pairs, with more clients on a still busier machine, showed no difference
 
 ## KafkaJS and kafka-go
 
-Both are slow for reasons that we found no way to reach from a broker. We read the causes from their sources and their errors.
+Both are slow for reasons that we at first found no way to reach from a broker. [KafkaJS's was later reached](bugs/other-clients-wait.md), by a nudge of its own. We read the causes from their sources and their errors.
 
 - A KafkaJS consumer looks for a new coordinator only when a broker tells it to. If it cannot connect, it uses up its retries, reports a crash, and starts again as a new member. It then waits for
   the session of its old self, which the coordinator cannot tell from another consumer on the same machine. In each of our first two runs just the third of the consumers whose coordinator had died crashed.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_base::{Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
     BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal,
-    TierRequest, Topic, TopicConfig, words,
+    TierRequest, Tiers, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -91,6 +91,10 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
 }
 
 fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
+    if proposal == TierProposal::of_untiered(proposal.partition) {
+        let alarm = Tiers::alarm_for_objects_of(draft.image(), proposal.partition.topic);
+        return alarm.into_iter().for_each(|text| draft.raise_loss(text));
+    }
     let (image, TierProposal { partition: id, epoch, tier, mut bad_objects }) = (draft.image(), proposal);
     let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
     mark!("controller: a deposed leader's upload is ignored", if !leads);
@@ -106,13 +110,33 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
         push(draft, TierChange::Moved(id, after));
     }
     if known != bad_objects {
-        if let Some(new) =
-            bad_objects.iter().find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end))
-        {
+        note_setting_aside(draft, id, &known, &bad_objects);
+        let mut unreadable = bad_objects.iter().filter(|it| it.set_aside_from().is_none());
+        if let Some(new) = unreadable.find(|it| known.iter().all(|old| old.offsets.end != it.offsets.end)) {
             let name = words::partitions(draft.image(), &[id]);
             draft.note_trouble(format!("in the object store, {new} in {name}"));
         }
         push(draft, TierChange::BadObjectsFound(id, bad_objects));
+    }
+}
+
+fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], after: &[BadObject]) {
+    let [before, after] = [before, after].map(|it| it.iter().find_map(BadObject::set_aside_from));
+    let image = draft.image();
+    let Some(topic) = image.topic(id.topic).filter(|_| before != after) else { return };
+    let (name, folder) = (
+        words::partitions(image, &[id]),
+        format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index),
+    );
+    let alarm = format!(
+        "{name} lacks committed records that the object store has; they are being set aside there, in the folder {folder}"
+    );
+    match after {
+        Some(_) if image.losses().texts().any(|open| *open == alarm) => {}
+        Some(_) => draft.raise_loss(alarm),
+        None => {
+            draft.note(format!("the objects that {name} was found to lack have been set aside in {folder}"))
+        }
     }
 }
 

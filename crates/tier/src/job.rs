@@ -1,5 +1,6 @@
 //! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use crate::{leading, reads, upkeep};
 
 /// No more are ever under way at once.
 pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
-const DELETED_AT_ONCE: usize = 1000;
+/// Stores list and delete no more in one request.
+pub const MOST_KEYS: usize = 1000;
 const MARKER_TEXT: &str =
     "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
@@ -39,7 +41,7 @@ pub struct Job {
 pub(crate) enum Work {
     PutMarker,
     FindMarker,
-    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>),
+    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>, History),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
         history: History,
@@ -50,8 +52,25 @@ pub(crate) enum Work {
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
-    /// Deletes the objects that end by this offset, and lists the next.
-    Sweep(History, Offset),
+    /// Deletes the objects that end by `start`, and lists the next.
+    Sweep {
+        history: History,
+        /// Without the reigns that only names have shown, which are too rough to say that an object is lacking.
+        remembered: History,
+        start: Offset,
+    },
+    /// Looks behind a key for objects that the log lacks.
+    Survey {
+        history: History,
+        after: String,
+        may_copy: bool,
+    },
+    /// Sets these aside, and deletes them.
+    Displace(Vec<Name>),
+    /// Adds up the sizes of the history's objects within these offsets.
+    Count(History, Range<Offset>),
+    /// Looks whether a folder that should be empty is.
+    Peek,
     /// Deletes some of the folder's keys.
     Empty,
 }
@@ -66,6 +85,13 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
+    /// Nothing is left to set aside up to this key.
+    Surveyed(String),
+    /// The log lacks an object that begins at this offset, and that has not been set aside.
+    Lacking(Offset),
+    /// Nothing was uploaded, since these have other records at its offsets, though their names fit the log.
+    Rivals(Vec<Name>),
+    Bytes(u64),
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
@@ -85,10 +111,10 @@ impl From<io::Error> for Failure {
     }
 }
 
-struct Place<'a> {
-    store: &'a dyn ObjectStore,
+pub(crate) struct Place<'a> {
+    pub store: &'a dyn ObjectStore,
     marker: &'a str,
-    folder: &'a str,
+    pub folder: &'a str,
 }
 
 impl Job {
@@ -104,7 +130,10 @@ impl Place<'_> {
         match work {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
-            Work::Upload(name, pieces, aborted) => self.upload(*name, pieces, aborted)?,
+            Work::Upload(name, pieces, aborted, history) => match self.rivals_of(&name, &pieces, &history)? {
+                rivals if rivals.is_empty() => self.upload(*name, pieces, aborted)?,
+                rivals => return Ok(Outcome::Rivals(rivals)),
+            },
             Work::List { history, after, before, time } => {
                 return self.search(&history, after, before, time).map(Outcome::Listing);
             }
@@ -118,9 +147,14 @@ impl Place<'_> {
                 );
             }
             Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
-            Work::Sweep(history, start) => return self.sweep(&history, start),
+            Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
+            Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
+            Work::Displace(rivals) => self.displace(&rivals)?,
+            Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
+            Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => self.find_marker()?,
+            Work::Peek => return Ok(Outcome::Lacking(0)),
             Work::Empty => {
-                let found = self.store.list(self.folder, "", DELETED_AT_ONCE)?;
+                let found = self.store.list(self.folder, "", MOST_KEYS)?;
                 if !found.is_empty() {
                     self.store.delete(&Vec::from_iter(found.into_iter().map(|(key, _)| key)))?;
                     return Ok(Outcome::Unfinished);
@@ -132,7 +166,7 @@ impl Place<'_> {
     }
 
     /// A wrong bucket, or a folder that is not mounted, takes uploads and lacks objects as readily as the right one.
-    fn find_marker(&self) -> Result<(), Failure> {
+    pub fn find_marker(&self) -> Result<(), Failure> {
         match self.store.get(self.marker, None) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::OtherStore),
             found => Ok(found.map(drop)?),
@@ -170,20 +204,32 @@ impl Place<'_> {
         Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
     }
 
-    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
-        let mut page = Listing { after, objects: Vec::new(), is_whole: false };
-        let mut last_key = key_after(self.folder, after);
-        loop {
-            let mut found = self.store.list(self.folder, &last_key, most)?;
-            for (key, bytes) in &found {
-                Name::parse(self.folder, key).into_iter().for_each(|name| page.push(history, name, *bytes));
+    /// Passes on each name, and whether its object has the size that it says. Returns the last key, if more may follow.
+    pub fn list_once(
+        &self,
+        after: &str,
+        most: usize,
+        mut each: impl FnMut(Name, bool),
+    ) -> io::Result<Option<String>> {
+        let mut found = self.store.list(self.folder, after, most)?;
+        for (key, bytes) in &found {
+            if let Some(name) = Name::parse(self.folder, key) {
+                each(name, name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes));
             }
-            page.is_whole = found.len() < most;
-            if page.is_enough_for(most) {
-                return Ok(page);
-            }
-            last_key = found.pop().expect("the page is full").0;
         }
+        let is_full = found.len() == most;
+        Ok(found.pop().filter(|_| is_full).map(|(key, _)| key))
+    }
+
+    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
+        let mut page = Listing { after, ..Listing::default() };
+        let mut last_key = Some(key_after(self.folder, after));
+        while let Some(key) = last_key.filter(|_| !page.is_enough_for(most)) {
+            last_key =
+                self.list_once(&key, most, |name, has_its_size| _ = page.push(history, name, has_its_size))?;
+            page.is_whole = last_key.is_none();
+        }
+        Ok(page.trace(history, most))
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.
@@ -195,6 +241,8 @@ impl Place<'_> {
         time: Option<i64>,
     ) -> Result<Listing, Failure> {
         let mut page = self.list(history, after, PAGE.get())?;
+        let traced = page.traced.take();
+        let history = traced.as_ref().unwrap_or(history);
         let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
         let last = page.chain().next_back().filter(|_| !page.is_whole).filter(is_early);
         if let Some(last) = last {
@@ -211,13 +259,33 @@ impl Place<'_> {
         if page.having(page.after).next().is_none() {
             self.find_marker()?;
         }
-        Ok(page)
+        Ok(Listing { traced, ..page })
     }
 
-    fn sweep(&self, history: &History, start: Offset) -> Result<Outcome, Failure> {
+    /// Of objects that overlap, it takes those that prove the most.
+    fn count(&self, history: &History, offsets: Range<Offset>) -> Result<u64, Failure> {
+        let mut bytes_until = BTreeMap::from([(offsets.start, 0)]);
+        let mut last_key = Some(key_after(self.folder, offsets.start));
+        while let Some(key) = last_key {
+            last_key = self.list_once(&key, MOST_KEYS, |name, _| {
+                let until = |offset| bytes_until.range(..=offset).next_back().map(|(_, &bytes)| bytes);
+                let bytes = until(name.base).map(|it| name.bytes.saturating_add(it)).max(until(name.end));
+                if name.end <= name.agrees_until(history).min(offsets.end) {
+                    bytes_until.extend(bytes.map(|it| (name.end, it)));
+                }
+            })?;
+        }
+        self.find_marker()?;
+        Ok(bytes_until.into_values().max().unwrap_or(0))
+    }
+
+    fn sweep(&self, history: &History, remembered: &History, start: Offset) -> Result<Outcome, Failure> {
         let mut page = self.list(history, 0, PAGE.get())?;
         let was_empty = page.objects.is_empty();
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
+        if let Some(name) = self.first_to_set_aside(remembered, dead.as_slice().iter().map(|it| it.name))? {
+            return Ok(Outcome::Lacking(name.base));
+        }
         let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
         if !dead.is_empty() {
             mark!("tier: objects are deleted");

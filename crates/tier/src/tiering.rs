@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
-use shoal_metadata::{Image, StoreId, StoreTrouble, TierRequest};
+use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Store};
 
-use crate::job::{Done, Job};
+use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
 use crate::leading::{Clock, Leading};
 use crate::reads::{Place, Reads, Remote};
@@ -104,11 +104,11 @@ impl Tiering {
         let Some(topic) = image.topic(id.topic).filter(|it| it.config.tiering.is_enabled) else {
             return self.stop_leading(id);
         };
-        let reading_ms = image.tiers.get(id).unwrap_or_default().clock_ms;
-        let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms };
+        let Tier { clock_ms: reading_ms, bytes: first_bytes, .. } = image.tiers.get(id).unwrap_or_default();
+        let seen = Clock { reading_ms, uptime_ms: store.timekeeper().time(now).uptime_ms, first_bytes };
         let clock = self.clocks.entry(id).or_insert(seen);
         if clock.reading_ms != reading_ms {
-            *clock = seen;
+            *clock = Clock { first_bytes: clock.first_bytes, ..seen };
         }
         if leads {
             self.leading.handle_metadata(now.at, image, topic, id, *clock);
@@ -139,7 +139,7 @@ impl Tiering {
                 Remote::Passed
             }
             (Some((led, log)), _) if self.has_store => {
-                self.reads.look_up(&Place { now, id: query.id, folder: &led.folder, log }, query)
+                self.reads.look_up(&Place { now, id: query.id, led, log }, query)
             }
             _ => Remote::Unavailable,
         }
@@ -148,9 +148,8 @@ impl Tiering {
     /// Begins what a look-up is about to need, if the store has time. Returns whether that is here or on its way.
     pub fn load_ahead(&mut self, now: Moment, store: &Store, query: &Query) -> bool {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
-        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp)).is_some_and(
-            |(led, log)| self.reads.load_ahead(&Place { now, id: query.id, folder: &led.folder, log }, query),
-        )
+        led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
+            .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
     }
 
     pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
@@ -161,8 +160,8 @@ impl Tiering {
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
             Lane::Uploads => {
-                self.counts.uploads += u64::from(outcome.is_ok());
-                self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.is_ok(), store);
+                self.counts.uploads += u64::from(matches!(outcome, Ok(Outcome::Finished)));
+                self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.ok(), store);
             }
         }
     }
@@ -233,10 +232,7 @@ impl Tiering {
         for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
             let log = store.log(id).expect("a leader's log is open");
             for bad in &led.bad_objects {
-                self.reads.test(
-                    &Place { now, id, folder: &led.folder, log },
-                    bad.offsets.start.max(led.wanted.start),
-                );
+                self.reads.test(&Place { now, id, led, log }, bad.offsets.start.max(led.wanted.start));
                 self.test_at = Some(now + TEST_AGAIN);
             }
         }

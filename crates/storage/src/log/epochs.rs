@@ -15,7 +15,7 @@ use super::Log;
 const DELETED_KEPT: usize = 1000;
 
 /// One epoch of one run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reign {
     pub epoch: LeaderEpoch,
     /// Format 8 and earlier did not note it.
@@ -120,10 +120,6 @@ impl Epochs {
         self.0.last_mut().into_iter().for_each(|last| last.first_batch = last.first_batch.min(to));
     }
 
-    pub fn raise_start(&mut self, start: Offset) {
-        self.forget_deleted(start, DELETED_KEPT);
-    }
-
     fn forget_deleted(&mut self, start: Offset, kept: usize) {
         self.0.drain(..deleted(&self.0, start).saturating_sub(kept));
     }
@@ -144,23 +140,41 @@ fn since(beginnings: &[Beginning], reign: Reign) -> Option<&[Beginning]> {
     beginnings.get(at).is_some_and(|it| it.reign == reign).then(|| &beginnings[at..])
 }
 
-/// Two logs agree as far as both have the records of one reign. One that does not remember so far back cannot object.
-fn agrees_until(beginnings: &[Beginning], our_end: Offset, last: Reign, end: Offset) -> Offset {
-    let reached = before(beginnings, our_end);
-    if end <= our_end && before(reached, end).is_empty() {
-        return end;
-    }
-    end_of_reign(reached, our_end, last).map_or(0, |ours| ours.min(end))
-}
-
 fn end_of_reign(reached: &[Beginning], end: Offset, reign: Reign) -> Option<Offset> {
     since(reached, reign).map(|it| it.get(1).map_or(end, |next| next.from))
 }
 
 impl History {
-    /// See [`Log::agrees_until`].
+    /// How far it is known to share the records that end at `end` with one of the reign `last`. Two logs agree as far as
+    /// both have the records of one reign.
     pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
-        agrees_until(&self.beginnings, self.end, last, end)
+        end_of_reign(before(&self.beginnings, self.end), self.end, last).map_or(0, |ours| ours.min(end))
+    }
+
+    /// Whether it says who wrote the record before this offset.
+    pub fn remembers_before(&self, end: Offset) -> bool {
+        !before(&self.beginnings, end).is_empty()
+    }
+
+    /// Adds a reign that is older than all it remembers, and whose records it shares up to `end`. Returns whether it did.
+    /// It then knows where its reigns end, but not where they begin, so no log may be given it.
+    pub fn recall(&mut self, reign: Reign, end: Offset) -> bool {
+        let is_later = |it: &&mut Beginning| reign.epoch < it.reign.epoch && end <= it.from;
+        let Some(first) = self.beginnings.first_mut().filter(is_later) else { return false };
+        first.from = end;
+        self.beginnings.insert(0, Beginning { reign, from: end - 1, first_batch: end - 1 });
+        true
+    }
+
+    /// [Recalls](Self::recall) the older reigns of another history of the same log.
+    pub fn recall_all(&mut self, other: &Self) {
+        other.beginnings.windows(2).rev().for_each(|pair| _ = self.recall(pair[0].reign, pair[1].from));
+    }
+
+    /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.
+    pub fn excludes(&self, last: Reign, end: Offset) -> bool {
+        !before(&self.beginnings, end).is_empty()
+            && end_of_reign(&self.beginnings, Offset::MAX, last) < Some(end)
     }
 
     /// What a log that ends here is to expect, once it leads.
@@ -217,11 +231,6 @@ impl Log {
         end_of_reign(self.reached(), self.end(), reign)
     }
 
-    /// How far this log may share the records that end at `end`, with one of the reign `last`.
-    pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
-        agrees_until(&self.state.epochs.0, self.end(), last, end)
-    }
-
     /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.
     pub fn history_for(&self, last: Option<Reign>) -> History {
         let known = last.and_then(|last| since(self.reached(), last));
@@ -247,6 +256,11 @@ impl Log {
             earliest,
             latest: unknown.map_or(earliest, |it| it.first_batch.min(other.end).max(earliest)),
         }
+    }
+
+    /// A replay of the WAL must not do this, since it cannot know what an object store still has.
+    pub(crate) fn forget_old_reigns(&mut self) {
+        self.state.epochs.forget_deleted(self.kept_from().min(self.start()), DELETED_KEPT);
     }
 
     fn reached(&self) -> &[Beginning] {

@@ -2,6 +2,7 @@
 
 mod expiry;
 mod gap;
+mod survey;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,13 +11,15 @@ use std::time::Duration;
 
 use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 use shoal_metadata::{BadObject, BrokerState, Image, Tier, TierProposal, Topic};
-use shoal_storage::{Log, Store};
+use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
 pub use self::gap::Shortfall;
+use self::survey::Survey;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
+use crate::listing::Listing;
 use crate::name::topic_folder;
 use crate::reads::Finding;
 
@@ -39,7 +42,10 @@ pub struct Led {
     retention: Retention,
     uploads: Progress,
     expiry: Expiry,
+    survey: Survey,
     is_listing: bool,
+    /// What names have shown of the reigns that the log has forgotten.
+    traced: Option<Box<History>>,
 }
 
 /// A reading of a tier's clock, and this broker's uptime when it first knew of that.
@@ -47,6 +53,8 @@ pub struct Led {
 pub struct Clock {
     pub reading_ms: i64,
     pub uptime_ms: i64,
+    /// What had been uploaded in all when this run first knew of the tier.
+    pub first_bytes: u64,
 }
 
 #[derive(Default)]
@@ -72,6 +80,9 @@ enum Purpose {
     Sweep(Tier),
     /// With the local start.
     Gap(Offset),
+    Survey,
+    /// With the offset from which it counts, and the tier's bytes where it stops.
+    Count(Offset, u64),
 }
 
 impl Led {
@@ -83,6 +94,34 @@ impl Led {
     /// Whether the log starts beyond what is known to be in the store.
     pub fn has_gap(&self, log: &Log) -> bool {
         self.wanted.end < log.start()
+    }
+
+    fn needs_listing(&self, log: &Log) -> bool {
+        self.has_gap(log)
+            || self.survey.has_work()
+            || self.needs_sweep()
+            || self.offset_to_count_from(log).is_some()
+    }
+
+    fn next_listing(&self, log: &Log) -> Option<(Purpose, Work)> {
+        let history = self.history(log);
+        if self.has_gap(log) && !self.survey.holds_up_uploads() {
+            let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
+            Some((Purpose::Gap(log.start()), work))
+        } else if !matches!(self.survey, Survey::Over) {
+            Some((Purpose::Survey, self.survey.work(log.history_for(None))?))
+        } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
+            Some((Purpose::Count(from, self.wanted.bytes), Work::Count(history, from..self.wanted.end)))
+        } else {
+            let work = Work::Sweep { history, remembered: log.history_for(None), start: self.recorded.start };
+            Some((Purpose::Sweep(self.recorded), work))
+        }
+    }
+
+    pub fn history(&self, log: &Log) -> History {
+        let mut history = log.history_for(None);
+        self.traced.iter().for_each(|it| history.recall_all(it));
+        history
     }
 
     fn extend(&mut self, log: &Log, tier: Tier) {
@@ -103,6 +142,10 @@ impl Led {
                     tracing::error!("in the folder {} of the object store, {bad}", self.folder);
                     self.bad_objects.push(BadObject { offsets, ..bad });
                 }
+            }
+            Finding::Traced(mut history) => {
+                self.traced.iter().for_each(|it| history.recall_all(it));
+                self.traced = Some(history.into());
             }
             Finding::Sound(offsets, object_end) => {
                 let first = |it: &BadObject| it.offsets.start.max(self.wanted.start);
@@ -127,20 +170,27 @@ impl Leading {
     ) {
         let (recorded, config) = (image.tiers.get(id).unwrap_or_default(), &topic.config);
         let retention = Retention { grace: image.settings().retention_grace, ..config.retention };
+        let reported = image.tiers.bad_objects_of(id);
+        let found = reported.iter().find_map(BadObject::set_aside_from);
         let led = self.led.entry(id).or_insert_with(|| {
             self.tenures += 1;
+            let epoch = topic.partitions[id.index as usize].epoch;
+            let folder = format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index);
+            let is_surveyed = clock.first_bytes < recorded.bytes || epoch == image.first_epochs.of(id.topic);
             Led {
-                epoch: topic.partitions[id.index as usize].epoch,
+                epoch,
                 tenure: self.tenures,
-                folder: format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index).into(),
+                survey: Survey::new(&folder, found, (!is_surveyed).then_some(recorded.end)),
+                folder: folder.into(),
                 recorded,
                 wanted: recorded,
-                bad_objects: image.tiers.bad_objects_of(id).to_vec(),
+                bad_objects: reported.iter().filter(|it| it.set_aside_from().is_none()).cloned().collect(),
                 clock,
                 retention,
                 uploads: Progress::default(),
                 expiry: Expiry::default(),
                 is_listing: false,
+                traced: None,
             }
         });
         if led.retention != retention {
@@ -150,7 +200,7 @@ impl Leading {
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
         led.uploads.configure(config);
         // A proposal that was on its way may have raised an alarm that is over.
-        if led.bad_objects != image.tiers.bad_objects_of(id) {
+        if led.to_report() != reported {
             self.unrecorded.insert(id);
             self.has_news = true;
         }
@@ -191,14 +241,7 @@ impl Leading {
             else {
                 continue;
             };
-            let history = log.history_for(None);
-            let (purpose, work) = match led.has_gap(log) {
-                true => (
-                    Purpose::Gap(log.start()),
-                    Work::List { history, after: led.wanted.end, before: 0, time: None },
-                ),
-                false => (Purpose::Sweep(led.recorded), Work::Sweep(history, led.recorded.start)),
-            };
+            let Some((purpose, work)) = led.next_listing(log) else { continue };
             led.is_listing = true;
             self.listings
                 .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
@@ -210,14 +253,16 @@ impl Leading {
         self.bytes_not_uploaded = 0;
         for (&id, led) in &mut self.led {
             let log = store.log(id).expect("a leader's log is open");
-            if !led.is_listing && (led.has_gap(log) || led.needs_sweep()) {
+            led.survey.handle_recorded(&led.folder, image, id);
+            if !led.is_listing && led.needs_listing(log) {
                 self.to_list.insert(id);
             }
             if led.has_gap(log) {
                 continue;
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
-            let upload_in = self.uploads.review(now, time, id, led, log);
+            let may_upload = !led.survey.holds_up_uploads();
+            let upload_in = may_upload.then(|| self.uploads.review(now, time, id, led, log)).flatten();
             let mut replicas = image.partition(id).into_iter().flat_map(|it| it.brokers());
             let is_full = replicas.any(|broker| image.broker_state(broker) == Some(BrokerState::Full));
             let (expiry_in, clock_in) =
@@ -230,9 +275,14 @@ impl Leading {
         self.review_at = (!self.led.is_empty()).then_some(now + rest.max(REVIEW));
     }
 
-    pub fn handle_upload(&mut self, now: Now, number: u64, is_checked: bool, store: &Store) -> u64 {
+    pub fn handle_upload(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) -> u64 {
+        let is_checked = matches!(outcome, Some(Outcome::Finished));
+        let has_found = match (outcome, self.uploads.sender_of(number, &mut self.led)) {
+            (Some(Outcome::Rivals(rivals)), Some(led)) => led.survey.handle_rivals(rivals),
+            _ => false,
+        };
         let (id, bytes) = self.uploads.handle_done(number, is_checked, &mut self.led, store);
-        if bytes > 0 {
+        if bytes > 0 || has_found {
             self.note_change(id, store.timekeeper().time(now));
         }
         self.review_soon(now.at);
@@ -247,14 +297,31 @@ impl Leading {
         };
         let time = store.timekeeper().time(now);
         led.is_listing = false;
+        if let Some(Outcome::Listing(Listing { traced: Some(history), .. })) = &outcome {
+            led.note(Finding::Traced(history.clone()));
+        }
         match (purpose, outcome) {
             (Purpose::Sweep(recorded), Some(Outcome::Listing(listing))) => {
                 led.handle_sweep(log, time, recorded, &listing);
                 self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+                self.to_list.extend(led.offset_to_count_from(log).map(|_| id));
+            }
+            (Purpose::Count(from, total), Some(Outcome::Bytes(bytes))) => {
+                led.expiry.counted = Some((from, total.saturating_sub(bytes)));
+                self.to_list.insert(id);
             }
             (Purpose::Gap(local_start), Some(Outcome::Listing(listing))) => {
                 led.close_gap(log, local_start, &listing);
+                led.expiry.counted = None;
                 self.note_change(id, time);
+            }
+            (Purpose::Survey, Some(outcome)) | (_, Some(outcome @ Outcome::Lacking(_))) => {
+                let before = led.to_report();
+                led.survey.handle_outcome(outcome);
+                self.to_list.extend(led.needs_listing(log).then_some(id));
+                if led.to_report() != before {
+                    self.note_change(id, time);
+                }
             }
             _ => _ = self.to_list.insert(id),
         }
@@ -281,9 +348,9 @@ impl Leading {
                 return false;
             };
             let is_shown = led.recorded.merged(led.wanted) == led.recorded
-                && led.bad_objects == image.tiers.bad_objects_of(partition);
+                && led.to_report() == image.tiers.bad_objects_of(partition);
             if !is_shown {
-                let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.bad_objects.clone());
+                let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.to_report());
                 proposals.push(TierProposal { partition, epoch, tier, bad_objects });
             }
             !is_shown
