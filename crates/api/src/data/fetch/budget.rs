@@ -9,9 +9,9 @@ use shoal_base::{Batches, Moment, Threshold, threshold};
 use crate::ConnectionId;
 
 /// What all large responses share, from when they are gathered until their clients ask again.
-const ROOM: Threshold<usize> = threshold!("api: bytes of large responses", 128 << 20, 32 << 10);
+const ROOM: Threshold<usize> = threshold!("api: bytes of large responses", 64 << 20, 16 << 10);
 /// Any response may have this part of that room, however many others there are.
-const LEAST_SHARE: usize = 64;
+const LEAST_SHARE: usize = 32;
 /// By then a client has read its response or hung up. One that does neither is left to the scheduler.
 const HELD_FOR: Duration = Duration::from_secs(30);
 /// Of one look at the log.
