@@ -4,11 +4,11 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
 ARG SHOAL_COMMIT
-RUN cargo build --release --locked --package shoal
+RUN cargo build --profile packaged --locked --package shoal
 
 FROM debian:bookworm-slim
 RUN useradd --uid 10001 shoal && install -d -o shoal -g shoal /var/lib/shoal
-COPY --from=build /src/target/release/shoal /usr/local/bin/
+COPY --from=build /src/target/packaged/shoal /usr/local/bin/
 USER 10001
 ENV SHOAL_DATA_DIR=/var/lib/shoal
 VOLUME /var/lib/shoal
