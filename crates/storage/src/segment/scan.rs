@@ -451,8 +451,8 @@ fn pointed_by(
 ) -> impl Iterator<Item = (Spot, usize)> + Clone {
     let pointers = bytes.chunks_exact(POINTER).zip((position..).step_by(POINTER));
     pointers.scan(room, move |room, (bytes, position)| {
-        let entry =
-            Entry::read(bytes, segment, position).filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
+        let entry = Entry::read(bytes, segment, position)
+            .filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
         *room = room.checked_sub(entry.size)?;
         Some((spot_of(bytes)?, entry.size))
     })
