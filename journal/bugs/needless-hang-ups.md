@@ -12,14 +12,17 @@ And for an hour or two after one had died in a transaction, idle connections of 
 | Option | Verdict |
 |---|---|
 | Spare a muted connection | It was our first guess, and wrong. The client has a connection of its own for its coordinator. The muted one is another, often to another broker. |
-| **Excuse a producer that has a quota, while nothing has failed** | Built. Every broker knows the quotas. The excuse holds if the producer has begun or committed over this connection, and its group has not moved since its last offsets arrived. It ends at the transaction's time-out. |
+| **Excuse a producer that has a quota, while nothing has failed** | Built. Every broker knows the quotas. The excuse holds if the producer has just started, or its last offsets arrived, and since then it has kept its connection, its group has not moved, and no broker has left. It ends at the transaction's time-out. |
 | Excuse every producer in that way | It would also spare one with a round trip of 2 s. But a client can drop its brokers in ways that we cannot see, and would then wait for its time-out. |
 | Forget a producer at its time-out | The client's call has no time-out, so one that returned after a longer outage could hang for good. |
 | **After the time-out, await only a producer that is heard of** | Built. Whenever librdkafka loses its coordinator, it asks some broker for it by its transactional id, as its debug log shows. That broker tells the coordinator, which awaits the producer for another minute. So does a new coordinator. |
 
+**A first form brought the hang back.** It excused any producer that had committed over its connection, and paid no heed to brokers that left. But a commit may be repeated to a new coordinator, after the group's has died too.
+An independent check saw producers with a quota hang until their time-out, in 2 of 13 faults. Now a throttled producer may be hung up on in the one transaction after a fault.
+
 The message is an `Ask` about the coordinator's own partition, which an older broker refuses without effect.
 
-**The tests.** The two cases of `needless_hang_ups.py`, and three tests in `transaction_coordinator/hang_ups.rs`. We also cut twelve real producers off for longer than their time-outs.
+**The tests.** The two cases of `needless_hang_ups.py`, and four tests in `transaction_coordinator/hang_ups.rs`. We also cut twelve real producers off for longer than their time-outs.
 None hung in four runs, even with the library's name hidden, so that case could not fail and was not kept.
 
 **The limit.** Until a dead producer's transaction times out, idle connections like its own are still closed, five at most. Waiting to hear of it from the start would spare them, but the message can be lost in the very failure that makes the client hang.

@@ -329,6 +329,7 @@ impl Api {
         self.forwarded_requests.handle_image(replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
         self.transactions.coordinator.handle_image(replicas.image());
+        self.transactions.hang_ups.handle_image(replicas.image(), delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {

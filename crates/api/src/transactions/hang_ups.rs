@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use shoal_base::{LeaderEpoch, Moment, PartitionId, ProducerEpoch, crc32c, earliest};
 use shoal_kafka_codec::messages::ApiVersionsRequest;
-use shoal_metadata::Image;
+use shoal_metadata::{Delta, Image};
 use shoal_transactions::{ExpectedOffsets, Fingerprint, Question};
 
 use crate::ConnectionId;
@@ -52,8 +52,9 @@ struct Client {
 /// The coordinator of groups that a client will turn to without asking.
 #[derive(Clone, Copy)]
 enum Remembered {
-    /// It has connected anew, so it may have dropped that broker.
+    /// It may have dropped that broker.
     Unknown,
+    /// It has just started.
     Nobody,
     LeaderOf(PartitionId, LeaderEpoch),
 }
@@ -77,7 +78,7 @@ impl Producer {
     /// Whether it may be waiting, and would find a coordinator if it looked.
     fn should_search(&self, now: Moment, image: &Image) -> bool {
         let spared_in = [self.arrived_in, self.excused_in.filter(|_| now < self.awaited_until)];
-        image
+        self.hang_ups < MOST_HANG_UPS && image
             .partition(self.home)
             .is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
     }
@@ -185,14 +186,19 @@ impl HangUps {
         };
         let ended = is_over.then(|| self.take(id)).flatten();
         let Some(Client { remembers, .. }) = self.clients.get_mut(&connection) else { return };
-        let is_not_lost =
-            matches!(question, Question::End { commits: true, .. } | Question::Init { was: None, .. });
-        match (ended, *remembers) {
-            (Some((_, Producer { home, arrived_in: Some(epoch), .. })), _) => {
-                *remembers = Remembered::LeaderOf(home, epoch)
-            }
-            (_, Remembered::Unknown) if is_not_lost => *remembers = Remembered::Nobody,
-            _ => {}
+        *remembers = match (question, ended) {
+            (Question::Init { was: None, .. }, _) => Remembered::Nobody,
+            (_, Some((_, Producer { home, arrived_in: Some(epoch), .. }))) => Remembered::LeaderOf(home, epoch),
+            (_, Some(_)) => Remembered::Unknown,
+            (_, None) => *remembers,
+        };
+    }
+
+    /// Once a broker has left, any client may have dropped the one that it needs.
+    pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
+        if delta.everything || delta.brokers.iter().any(|&id| !image.broker(id).is_some_and(|it| it.is_live())) {
+            self.clients.values_mut().for_each(|client| client.remembers = Remembered::Unknown);
+            self.producers.values_mut().for_each(|producer| producer.excused_in = None);
         }
     }
 
@@ -237,9 +243,7 @@ impl HangUps {
         connections
             .hang_up(connection, "its producer may be waiting for a group's coordinator that it has dropped");
         let hang_ups = producer.hang_ups + 1;
-        if hang_ups < MOST_HANG_UPS {
-            self.put(id, Producer { connection: None, excused_in: None, hang_ups, ..producer });
-        }
+        self.put(id, Producer { connection: None, excused_in: None, hang_ups, ..producer });
     }
 
     /// Of the producers that may have opened such a connection, one with the fewest hang-ups.

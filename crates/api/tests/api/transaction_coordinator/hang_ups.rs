@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use shoal_metadata::{EntityName, QuotaEntity};
+use shoal_metadata::{BrokerState, EntityName, QuotaEntity};
 
 use super::*;
 
@@ -108,14 +108,34 @@ fn one_with_a_quota_is_left_alone_until_its_time_out() {
 }
 
 #[test]
-fn a_quota_is_no_excuse_once_the_group_has_moved_or_the_producer_has_connected_anew() {
-    for has_moved in [true, false] {
+fn a_quota_is_no_excuse_once_anything_has_failed() {
+    let failures: [fn(&mut Cluster, Producer, &mut Client); 4] = [
+        |cluster, _, _| cluster.hand_over(cluster.home_of_group(), Some(1)),
+        |cluster, _, _| _ = cluster.commit([Record::HealthChanged(BrokerId(2), BrokerState::Stopped.into())]),
+        |cluster, _, client| *client = greeted(cluster, LIBRDKAFKA),
+        |cluster, producer, client| {
+            *client = greeted(cluster, LIBRDKAFKA);
+            producer.send_end(cluster, *client, true);
+        },
+    ];
+    for (index, fail) in failures.into_iter().enumerate() {
         let (mut cluster, producer, mut client) = with_a_quota();
-        match has_moved {
-            true => cluster.hand_over(cluster.home_of_group(), Some(1)),
-            false => client = greeted(&mut cluster, LIBRDKAFKA),
-        }
+        fail(&mut cluster, producer, &mut client);
         cluster.call(client, 3, &producer.adding_offsets());
-        assert!(is_closed_within(&mut cluster, client, 1600));
+        assert!(is_closed_within(&mut cluster, client, 1600), "failure {index}");
     }
+}
+
+#[test]
+fn it_is_one_again_once_offsets_have_come_however_late() {
+    let (mut cluster, producer, _) = with_a_quota();
+    let mut client = greeted(&mut cluster, LIBRDKAFKA);
+    cluster.call(client, 3, &producer.adding_offsets());
+    while is_closed_within(&mut cluster, client, 1600) {
+        client = greeted(&mut cluster, LIBRDKAFKA);
+    }
+    cluster.ask(0, producer.version(), &producer.committing(2));
+    producer.send_end(&mut cluster, client, true);
+    assert_eq!(cluster.call(client, 3, &producer.adding_offsets()).error_code, 0);
+    assert!(!is_closed_within(&mut cluster, client, 4000));
 }
