@@ -78,9 +78,10 @@ impl Producer {
     /// Whether it may be waiting, and would find a coordinator if it looked.
     fn should_search(&self, now: Moment, image: &Image) -> bool {
         let spared_in = [self.arrived_in, self.excused_in.filter(|_| now < self.awaited_until)];
-        self.hang_ups < MOST_HANG_UPS && image
-            .partition(self.home)
-            .is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
+        self.hang_ups < MOST_HANG_UPS
+            && image
+                .partition(self.home)
+                .is_some_and(|it| it.leader.is_some() && !spared_in.contains(&Some(it.epoch)))
     }
 
     fn rank(&self) -> Rank {
@@ -188,7 +189,9 @@ impl HangUps {
         let Some(Client { remembers, .. }) = self.clients.get_mut(&connection) else { return };
         *remembers = match (question, ended) {
             (Question::Init { was: None, .. }, _) => Remembered::Nobody,
-            (_, Some((_, Producer { home, arrived_in: Some(epoch), .. }))) => Remembered::LeaderOf(home, epoch),
+            (_, Some((_, Producer { home, arrived_in: Some(epoch), .. }))) => {
+                Remembered::LeaderOf(home, epoch)
+            }
             (_, Some(_)) => Remembered::Unknown,
             (_, None) => *remembers,
         };
@@ -196,7 +199,9 @@ impl HangUps {
 
     /// Once a broker has left, any client may have dropped the one that it needs.
     pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
-        if delta.everything || delta.brokers.iter().any(|&id| !image.broker(id).is_some_and(|it| it.is_live())) {
+        if delta.everything
+            || delta.brokers.iter().any(|&id| !image.broker(id).is_some_and(|it| it.is_live()))
+        {
             self.clients.values_mut().for_each(|client| client.remembers = Remembered::Unknown);
             self.producers.values_mut().for_each(|producer| producer.excused_in = None);
         }
