@@ -51,7 +51,7 @@ Each of twelve rules breaks a promise when it is switched off. The model has no 
 
 ## The figures
 
-Three runs each, in turn, on a quiet 32-core machine. [The guide](../docs/transactions.md#speed) has the stock settings, at `fa323357`. Kafka's Java took 106 ms a commit there, which is mostly sleep. That seemed no fair rival,
+Three runs each, in turn, on a quiet 32-core machine. With stock settings, at `fa323357`, the four rows below had 242, 156, 60 and 43 commits a second, against Kafka's 9.5, 17, 9 and 14.5. Kafka's Java took 106 ms a commit, which is mostly sleep. That seemed no fair rival,
 so these, at `e4108286`, have every retry after 1 ms, in the clients and in Kafka's brokers.
 
 | Commits a second | Shoal | Kafka | Worst over best |
@@ -68,6 +68,22 @@ The gain of each removed write was not measured by itself. The two flows differ 
 
 Transactions of 100 ms cost 0.6, 5.6 and 3.4% of the throughput in turns of 1 s, and 1.2, -1.0 and -0.5% in turns of 2 s. Kafka's cost 14.8, 0.9 and 2.7%, at under half the rate.
 A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 to 28 s are its clients' time-outs, since it has no floating addresses. Producers without transactions were not timed before and after.
+
+### With a warm JVM
+
+Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 times as quick. To save time the rows ran side by side, on 8 cores each and one disk, where our syncs meet each other's. [The guide](../docs/transactions.md#speed) has the rows in bold.
+
+| Commits a second | Rows at once | Shoal | Kafka | Worst over best |
+|---|--:|--:|--:|--:|
+| **Java**, `34771c17` | 4 | 183, 163, 183 | 82, 57, 76 | 1.98 |
+| **librdkafka** | 4 | 114, 103, 115 | 18.3, 17.3, 18.1 | 5.6 |
+| Java, zones 2 ms apart | 4 | 58, 56, 58 | 25.5, 22.2, 25.3 | 2.2 |
+| librdkafka, zones 2 ms apart | 4 | 32.5, and two failed | 15.5, 14.7, 15.7 | 2.1 |
+| **Java, zones 2 ms apart**, `d7ab2504` | 2 | 60, 62, 62 | 24.8, 24.6, 25.7 | 2.3 |
+| **librdkafka, zones 2 ms apart** | 2 | 38.5, 39.7, 39.9 | 15.6, 15.7, 16.0 | 2.4 |
+
+In the two that failed, the rig could not read a client's output as JSON. Where it stopped fits a JVM's warning about its file of counters, which processes in different namespaces share. That file is now off, and no later run failed.
+Transactions of 100 ms cost 1.0, -2.5 and 0.0% in turns of 4 s; Kafka's cost was not timed again. A rack's loss held a reader up for 0.37, 0.28 and 0.27 s, against 27.4, 28.5 and 28.5 s. Kafka's runs of that shared the machine with its last two rows.
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ And for an hour or two after one had died in a transaction, idle connections of 
 | **After the time-out, await only a producer that is heard of** | Built. Whenever librdkafka loses its coordinator, it asks some broker for it by its transactional id, as its debug log shows. That broker tells the coordinator, which awaits the producer for another minute. So does a new coordinator. |
 
 **A first form brought the hang back.** It excused any producer that had committed over its connection, and paid no heed to brokers that left. But a commit may be repeated to a new coordinator, after the group's has died too.
-An independent check saw producers with a quota hang until their time-out, in 2 of 13 faults. Now a throttled producer may be hung up on in the one transaction after a fault.
+An independent check saw producers with a quota hang until their time-out, in 2 of 13 faults. With the present rule, the same check saw no wait over 3 s in 135 faults. A throttled producer may be hung up on in the one transaction after a fault.
 
 The message is an `Ask` about the coordinator's own partition, which an older broker refuses without effect.
 

@@ -111,7 +111,7 @@ fn one_with_a_quota_is_left_alone_until_its_time_out() {
 fn a_quota_is_no_excuse_once_anything_has_failed() {
     let failures: [fn(&mut Cluster, Producer, &mut Client); 4] = [
         |cluster, _, _| cluster.hand_over(cluster.home_of_group(), Some(1)),
-        |cluster, _, _| _ = cluster.commit([Record::HealthChanged(BrokerId(2), BrokerState::Stopped.into())]),
+        |cluster, _, _| cluster.commit([Record::HealthChanged(BrokerId(2), BrokerState::Stopped.into())]),
         |cluster, _, client| *client = greeted(cluster, LIBRDKAFKA),
         |cluster, producer, client| {
             *client = greeted(cluster, LIBRDKAFKA);
