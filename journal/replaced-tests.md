@@ -1048,6 +1048,7 @@ Each has a script that failed before the change. [rare-seeds-stall](bugs/rare-se
 | No false alarm | "Cannot read" is excused for a broker whose reads the run has made fail, hang or crawl for 9 s on end. | The alarm is promised after 10 s. |
 | A leader within 15 s | A log that was seen without a stamp is no witness for 15 s. | Blank logs wait by design, and the check charged that wait to the next election. |
 | The same | A well controller that is cut only from the other of two copies may keep the partition. | The check had picked the live end of the cut by its id. |
+
 ## The completion of release 0.3.0
 
 An independent check read each change since `34771c17`.
