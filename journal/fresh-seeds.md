@@ -185,7 +185,7 @@ At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all othe
 | 180003966, 180012426 | `85e01652` | A fault of the check. It read the disk of a mirrored partition's copy that had just begun to arrive. It now waits for that move. |
 | 180001297 | `85e01652` | Not mended. A topic was not trimmed within 20 s, since its first object of 15,000 records was gathered through the seed's tiny reads. It had got 93% of the way. The check is unchanged. |
 | 180015760 | `6d6a9fe8` | Not mended: [repeated markers crowd a link](bugs/repeated-markers-crowd-a-link.md). |
-| 180039433 | `6d6a9fe8` | Not traced: [a tiered partition expired late](bugs/rare-seeds-stall.md#seed-180039433-at-6d6a9fe8). |
+| 180039433 | `6d6a9fe8` | [A tiered partition expired late](bugs/rare-seeds-stall.md#seed-180039433-at-6d6a9fe8). |
 
 ## The sweeps
 

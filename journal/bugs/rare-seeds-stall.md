@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Fresh seeds of the simulator still fail now and then. In one that has no test, a tiered partition kept expired records for over 10 s. Four others that are not mended look like faults of the checks. `damage::short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them` tells one, and is expected to fail. In a last one, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given.
+**What is left:** Fresh seeds of the simulator have failed about once in 10,000, each for a new reason, so more such stalls are likely. In one that cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. The refusal names the term with which to try again.
 
 **Met:** in rare faults.
 
@@ -47,7 +47,9 @@ keep them apart. The check now excuses that alarm from a broker whose reads the 
 waited for the third replica. That one returned after 18 s and led for 14 ms, which stamped their logs, but fell between two looks of the check. The check then found two witnesses, and counted from the start of the wait.
 A log now counts as a witness once it has been seen with a stamp for 15 s, as a broker does once it has been well for so long. The script is `excuses::logs_that_were_blank_are_due_to_elect_only_once_a_leader_has_stamped_them`.
 
-**Both copies were restored** (7311999 at `4cce615`, not mended). Both disks of a partition with two copies were put back, and it then had no leader. By its trace, that is the documented wait for `shoal force-leader`, which the run gave to other partitions only. We have not shown that.
+**An override revived a doubt** (7311999 at `4cce615`). Both disks of a partition with two copies counted as restored, and it waited for an operator. We had taken that for a fault of the check, but the first disk had been vouched for before the second went back.
+A doubt stays on record until something is about to make its broker's replicas suspects, and is ended then if none is one yet. An override of another partition made one a suspect without that step, so the broker's next run inherited the doubt.
+The script is `restores::an_override_revives_no_doubt_about_a_disk_that_was_restored_earlier`.
 
 **A take-over was declined** (95002924, in a working tree that is gone). The seed passes at `d6bdc8e`, so we could not trace it. The refusal is by design, and names the term with which to try again.
 

@@ -165,3 +165,25 @@ fn folders_that_are_moved_need_no_override_although_their_disks_were_once_replac
         });
     }
 }
+
+/// Seed 7311999 of 4cce615. The override makes one of A's replicas a suspect again, long after all were vouched for.
+#[test]
+fn an_override_revives_no_doubt_about_a_disk_that_was_restored_earlier() {
+    apart(async |sim| {
+        let (forced, _) = written(sim, "forced", &[A, B]).await;
+        let (other, _) = written(sim, "other", &[A, B]).await;
+        sim.restore_files(&sim.copy_disks(A));
+        sim.start(A);
+        sim.settle().await;
+
+        sim.waive_all();
+        sim.crash(A);
+        sim.restore_files(&sim.copy_disks(B));
+        sim.start(B);
+        sim.sleep(secs(5)).await;
+        sim.force_leader(&forced).await.unwrap();
+        sim.cut(&[A], &[B]);
+        sim.start(A);
+        sim.expect(secs(3), "A leads by its sound disk", || sim.leader_of(&other) == Some(A)).await;
+    });
+}
