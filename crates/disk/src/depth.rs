@@ -26,6 +26,8 @@ const WEIGHT: f64 = 0.05;
 pub(crate) struct Depth {
     /// The median of the syncs that found no old data at the device.
     usual: Option<f64>,
+    /// Their mean.
+    mean_alone: f64,
     mean: f64,
     mean_pause: f64,
     mean_bytes: f64,
@@ -37,6 +39,7 @@ impl Depth {
         let usual = self.usual.get_or_insert(took);
         if !is_behind_old_data {
             *usual = took.clamp(*usual / (1.0 + WEIGHT), *usual * (1.0 + WEIGHT));
+            self.mean_alone += (took - self.mean_alone) * WEIGHT;
         }
         self.mean += (took - self.mean) * WEIGHT;
         self.mean_pause += (pause.as_secs_f64().min(PATIENCE * *usual) - self.mean_pause) * WEIGHT;
@@ -58,7 +61,9 @@ impl Depth {
     }
 
     fn shared_bytes(&self) -> f64 {
-        self.worth_a_seek().max(TURNS * LEAST_TURN) + OUTRUN * self.mean_bytes
+        // Old data cannot have slowed these syncs, so they may count at the full rate.
+        let when_busy = (2.0 * MOST_WHEN_BUSY).min(self.mean_alone.min(self.mean) * LEAST_A_SECOND);
+        self.worth_a_seek().max(when_busy).max(TURNS * LEAST_TURN) + OUTRUN * self.mean_bytes
     }
 
     fn worth_a_seek(&self) -> f64 {
@@ -99,7 +104,8 @@ mod tests {
     fn old_data_is_not_starved_by_large_syncs_or_by_a_disk_that_others_keep_busy() {
         assert!(kb(settle(500, 8000, |kb| 5000 + kb)).0 >= 16_000);
         let mut busy = [250, 250, 250, 40_000].into_iter().cycle();
-        assert!(kb(settle(500, 4, |_| busy.next().unwrap())).1 > 700);
+        let (depth, turn) = kb(settle(500, 4, |_| busy.next().unwrap()));
+        assert!(depth == 2048 && turn > 700);
     }
 
     #[test]
