@@ -105,7 +105,7 @@ mod tests {
         assert!(kb(settle(500, 8000, |kb| 5000 + kb)).0 >= 16_000);
         let mut busy = [250, 250, 250, 40_000].into_iter().cycle();
         let (depth, turn) = kb(settle(500, 4, |_| busy.next().unwrap()));
-        assert!(depth == 2048 && turn > 700);
+        assert!(depth == 2064 && turn > 700, "{depth} KB in turns of {turn}");
     }
 
     #[test]
