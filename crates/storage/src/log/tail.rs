@@ -116,6 +116,10 @@ impl Tail {
 
     fn close_pack(&mut self) {
         if !self.open.is_empty() {
+            // A large batch closes a pack early, and no limit counts the room that is left in it.
+            if self.open.len() < self.open.capacity() / 4 * 3 {
+                self.open.shrink_to_fit();
+            }
             let position = self.open_position();
             self.packs.push_back(Pack { position, bytes: mem::take(&mut self.open).into(), spot: None });
         }
@@ -343,5 +347,22 @@ fn partition_near_end<T>(items: &VecDeque<T>, is_early: impl Fn(&T) -> bool) -> 
 fn shrink<T>(items: &mut VecDeque<T>) {
     if items.len() < items.capacity() / 4 {
         items.shrink_to(2 * items.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, NewBatch};
+
+    use super::*;
+
+    #[test]
+    fn small_batches_between_large_ones_take_little_more_memory_than_their_bytes() {
+        let mut tail = Tail::default();
+        for (offset, size) in (0..100).zip([100, PACKED_BELOW.get()].into_iter().cycle()) {
+            tail.push(&NewBatch::wrap(&vec![0; size], 1, 0, None).place(offset, LeaderEpoch(0)));
+        }
+        let taken: usize = tail.packs.drain(..).map(|pack| pack.bytes.try_into_mut().unwrap().capacity()).sum();
+        assert!(taken as u64 <= tail.weight(), "{taken}");
     }
 }
