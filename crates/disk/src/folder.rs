@@ -3,7 +3,7 @@
 //! The path is looked up once, and every later call names a file within the folder that was found then. If a disk
 //! is mounted on that path afterwards, its files are none of ours, whatever they are called.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::io;
 use std::ops::Range;
@@ -39,6 +39,7 @@ pub struct FolderDisk {
 struct OpenFiles {
     /// Each with the tick of its last use.
     files: HashMap<String, (Arc<FolderFile>, u64)>,
+    names_by_tick: BTreeMap<u64, String>,
     tick: u64,
     /// Counts renamings and removals: a file opened across one may no longer bear its name.
     name_changes: u64,
@@ -90,12 +91,10 @@ impl FolderDisk {
 
     fn get(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let mut open = self.open_files();
-        open.tick += 1;
-        let (tick, name_changes) = (open.tick, open.name_changes);
-        if let Some((file, used)) = open.files.get_mut(name) {
-            *used = tick;
-            return Ok(file.clone());
+        if let Some(file) = open.reuse(name) {
+            return Ok(file);
         }
+        let name_changes = open.name_changes;
         drop(open);
 
         let flags = OFlags::RDWR | OFlags::CLOEXEC | if create { OFlags::CREATE } else { OFlags::empty() };
@@ -116,12 +115,27 @@ impl FolderDisk {
     fn forget(&self, name: &str) {
         let mut open = self.open_files();
         open.name_changes += 1;
-        let _closed_after_unlocking = open.files.remove(name);
+        let _closed_after_unlocking = open.remove(name);
         drop(open);
     }
 }
 
 impl OpenFiles {
+    fn reuse(&mut self, name: &str) -> Option<Arc<FolderFile>> {
+        let (file, used) = self.files.get_mut(name)?;
+        let name = self.names_by_tick.remove(used).expect("each open file has a tick");
+        self.tick += 1;
+        *used = self.tick;
+        self.names_by_tick.insert(self.tick, name);
+        Some(file.clone())
+    }
+
+    fn remove(&mut self, name: &str) -> Option<Arc<FolderFile>> {
+        let (file, used) = self.files.remove(name)?;
+        self.names_by_tick.remove(&used);
+        Some(file)
+    }
+
     fn keep(
         &mut self,
         name: &str,
@@ -132,12 +146,15 @@ impl OpenFiles {
         if name_changes != self.name_changes {
             return None;
         }
-        let opened_meanwhile = self.files.insert(name.to_owned(), (file, self.tick));
+        let opened_meanwhile = self.remove(name);
+        self.tick += 1;
+        self.files.insert(name.to_owned(), (file, self.tick));
+        self.names_by_tick.insert(self.tick, name.to_owned());
         if self.files.len() <= most {
-            return opened_meanwhile.map(|(file, _)| file);
+            return opened_meanwhile;
         }
-        let coldest = self.files.iter().min_by_key(|(_, (_, used))| *used)?.0.clone();
-        self.files.remove(&coldest).map(|(file, _)| file)
+        let coldest = self.names_by_tick.first_key_value()?.1.clone();
+        self.remove(&coldest)
     }
 }
 

@@ -279,7 +279,11 @@ impl Member {
     pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
         self.consensus.handle_lost(now, id);
         self.catch_up.handle_lost(now, id);
-        self.heartbeats.handle_lost(now, id);
+        // The others hear of a loss only once it is on record, and that entry brings the new controller's heartbeat. If they
+        // all asked around meanwhile, the voters would be busy with new connections just when they should pass it on.
+        if self.consensus.is_voter() {
+            self.heartbeats.handle_lost(now, id);
+        }
     }
 
     fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, push: Push) {
@@ -426,7 +430,12 @@ impl Member {
         let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.heartbeats.overdue_at();
         let needy = needy && self.consensus.leading().is_none();
         let Self { state, consensus, outbox, .. } = self;
-        self.relay.push(state, consensus.log(), self.heartbeats.take_unrelayed(), outbox);
+        let has_heartbeat = self.heartbeats.take_unrelayed();
+        // New connections would get in the way of an entry.
+        if has_heartbeat && self.relay.has_pushed_all(state) {
+            self.relay.greet(now, self.me.id, state, outbox);
+        }
+        self.relay.push(state, consensus.log(), has_heartbeat, outbox);
         consensus.trim(state);
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
         let (contacts, witnessed) = (&consensus.writer.identity().contacts, self.witness.knows);

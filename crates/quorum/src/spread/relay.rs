@@ -7,7 +7,7 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
 use shoal_metadata::BrokerState;
 
-use super::tree::{Branches, branches};
+use super::tree::{Branches, branches, children_after_a_loss};
 use crate::log::Log;
 use crate::message::Body;
 use crate::state::{State, pack};
@@ -21,6 +21,8 @@ const REPEATED_ENTRY_BYTES: Threshold<usize> = threshold!("quorum: bytes of a re
 const ANSWERED_BYTES_A_SECOND: Threshold<u64> =
     threshold!("quorum: bytes of answers to pulls, a second", 32 << 20, 2 << 10);
 const BURST: Duration = Duration::from_millis(500);
+/// Well within the minute after which an unused connection is closed.
+const KEEP_IN_TOUCH: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Relay {
@@ -28,6 +30,7 @@ pub struct Relay {
     /// Children that have just handed over. They send their clients on once they have that entry too.
     leaving: Vec<SocketAddr>,
     pushed: u64,
+    next_greeting: Moment,
     /// Packed once for all who ask, for as long as the log can take them on from there.
     snapshot: Option<(u64, Bytes)>,
     /// When the answers so far would all have left, at the rate allowed.
@@ -41,11 +44,27 @@ impl Relay {
             state.image.brokers().filter(|broker| broker.health.broker_state == BrokerState::Stopped);
         let stopped = stopped.map(|broker| broker.registration.peer_address);
         self.leaving.extend(stopped.filter(|address| before.children.contains(address)));
+        self.next_greeting = Moment::START;
+    }
+
+    /// Keeps connections open to the children that a rack's loss would bring.
+    pub fn greet(&mut self, now: Moment, me: BrokerId, state: &State, out: &mut Vec<(SocketAddr, Body)>) {
+        if now >= self.next_greeting {
+            self.next_greeting = now + KEEP_IN_TOUCH;
+            let Branches { children, neighbours_children } = &self.branches;
+            let mut strangers = children_after_a_loss(state, me);
+            strangers.retain(|it| !children.contains(it) && !neighbours_children.contains(it));
+            out.extend(strangers.into_iter().map(|child| (child, Body::Beacon)));
+        }
+    }
+
+    pub fn has_pushed_all(&self, state: &State) -> bool {
+        state.index() <= self.pushed
     }
 
     /// Passes on what was applied since the last call, or else a new heartbeat.
     pub fn push(&mut self, state: &State, log: &Log, new_heartbeat: bool, out: &mut Vec<(SocketAddr, Body)>) {
-        let moved = state.index() > self.pushed;
+        let moved = !self.has_pushed_all(state);
         if !moved && !new_heartbeat {
             return;
         }

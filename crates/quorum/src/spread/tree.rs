@@ -7,7 +7,12 @@
 //!
 //! Each broker has a parent, which sends it the entries, and that parent's neighbour, which only tells it
 //! that they exist. If the parent has stalled, it asks the neighbour.
+//!
+//! A rack's loss gives nearly every broker another parent. The first word to a stranger takes three round trips, in each
+//! row, so brokers also keep in touch with the children that they would then have.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use shoal_base::{BrokerId, Threshold, threshold};
@@ -15,6 +20,8 @@ use shoal_base::{BrokerId, Threshold, threshold};
 use crate::state::State;
 
 const FANOUT: Threshold<usize> = threshold!("quorum: children in the tree", 8, 2);
+/// So that a broker's connections do not grow with the number of racks.
+const MOST_RACKS_FORESEEN: usize = 5;
 
 #[derive(Default)]
 pub struct Branches {
@@ -23,8 +30,25 @@ pub struct Branches {
 }
 
 pub fn branches(state: &State, me: BrokerId) -> Branches {
+    branches_without(None, state, me)
+}
+
+/// The children that a broker and its neighbour would have if any one of the largest racks were lost.
+pub fn children_after_a_loss(state: &State, me: BrokerId) -> BTreeSet<SocketAddr> {
+    let mut sizes = BTreeMap::<&str, usize>::new();
+    for broker in state.image.brokers().filter(|broker| broker.is_live()) {
+        *sizes.entry(broker.rack()).or_default() += 1;
+    }
+    let mut racks = Vec::from_iter(sizes);
+    racks.sort_by_key(|&(_, size)| Reverse(size));
+    racks.truncate(MOST_RACKS_FORESEEN);
+    let foreseen = racks.into_iter().map(|(rack, _)| branches_without(Some(rack), state, me));
+    foreseen.flat_map(|it| [it.children, it.neighbours_children]).flatten().collect()
+}
+
+fn branches_without(rack: Option<&str>, state: &State, me: BrokerId) -> Branches {
     let voters = state.voter_ids();
-    let live = state.image.brokers().filter(|broker| broker.is_live());
+    let live = state.image.brokers().filter(|broker| broker.is_live() && Some(broker.rack()) != rack);
     let (slow, prompt): (Vec<_>, Vec<_>) = live.partition(|broker| broker.health.broker_state.is_sidelined());
     let (mut top, mut rest): (Vec<_>, Vec<_>) =
         prompt.iter().map(|it| it.id()).partition(|id| voters.contains(id));

@@ -36,6 +36,34 @@ fn the_entry_that_fences_the_controllers_rack_waits_for_no_timeout() {
 }
 
 #[test]
+fn the_entry_that_fences_any_rack_needs_no_new_connection() {
+    for lost in 0..3 {
+        let mut world = World::formed(1, 120, 5);
+        let take_connections = |world: &mut World| {
+            Vec::from_iter(world.machines.iter_mut().map(|it| std::mem::take(&mut it.sent_to)))
+        };
+        take_connections(&mut world);
+        world.run(ms(30_000));
+        let old = world.leader().unwrap();
+        let (rack, survivors): (Vec<_>, Vec<_>) = (0..120).partition(|n| n % 3 == lost);
+        rack.iter().for_each(|n| world.cut_power(*n));
+        let tell_of_the_controller = |world: &mut World, whom: &[usize]| {
+            whom.iter().filter(|_| rack.contains(&old)).for_each(|n| world.report_lost(*n, old, ms(0)));
+        };
+        tell_of_the_controller(&mut world, &[0, 1, 2, 3, 4]);
+        world.until(ms(100), |world| world.leader().is_some());
+        let open = take_connections(&mut world);
+
+        let decision = world.commit(fence(&rack));
+        tell_of_the_controller(&mut world, &survivors);
+        time_to_reach_all(&mut world, decision, ms(20));
+        for (n, used) in take_connections(&mut world).iter().enumerate() {
+            assert_eq!(used.difference(&open[n]).next(), None, "from broker {n}");
+        }
+    }
+}
+
+#[test]
 fn a_stalled_relay_delays_its_subtree_only_briefly() {
     let mut world = World::formed(1, 300, 5);
     let voter = (world.leader().unwrap() + 1) % 5;

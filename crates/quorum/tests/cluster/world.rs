@@ -55,6 +55,7 @@ pub struct Machine {
     pub last_words: Option<String>,
     pub sent_messages: usize,
     pub sent_bytes: usize,
+    pub sent_to: BTreeSet<SocketAddr>,
 }
 
 pub enum Event {
@@ -388,6 +389,7 @@ impl World {
                     }
                     self.machines[n].sent_messages += 1;
                     self.machines[n].sent_bytes += bytes.len();
+                    self.machines[n].sent_to.insert(to);
                     self.transmit(n, to, || Event::Message(me, cluster, site.into(), bytes.clone()));
                 }
                 Output::Disk(job) => {
