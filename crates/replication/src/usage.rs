@@ -10,6 +10,7 @@ use crate::role::{Role, Roles};
 #[derive(Default)]
 pub struct UsageReporter {
     period_began: Moment,
+    stored_bytes: u64,
     /// The last report, if it showed no traffic and left out no partition.
     idle: Option<Idle>,
 }
@@ -21,6 +22,14 @@ struct Idle {
 }
 
 impl UsageReporter {
+    /// Adding up what is stored passes over every log, so it is done once in each period.
+    pub fn measure_disk(&mut self, cx: &Context) -> DiskUsage {
+        if self.stored_bytes == 0 || cx.now.at - self.period_began >= UsageReport::period(&cx.image) {
+            self.stored_bytes = cx.store.stored_bytes();
+        }
+        DiskUsage { stored_bytes: self.stored_bytes, free_bytes: cx.store.usable_bytes() }
+    }
+
     pub fn report(&mut self, cx: &Context, roles: &mut Roles, disk: DiskUsage) -> Option<UsageReport> {
         let now = cx.now;
         let elapsed = now.at - self.period_began;

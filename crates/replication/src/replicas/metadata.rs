@@ -52,7 +52,8 @@ impl Replicas {
         touched.sort_unstable();
         touched.dedup();
 
-        for &id in &touched {
+        for (at, &id) in touched.iter().enumerate() {
+            self.look_ahead(&touched[at + 1..]);
             self.assume_role(&image, id);
         }
         let with_election_history = image.topics().filter(|_| delta.everything).flat_map(|topic| {

@@ -231,6 +231,18 @@ impl Replicas {
         self.cx.store.log(id).inspect(|log| log.expect_commit())
     }
 
+    /// For a loop over thousands of partitions, which would otherwise wait for memory at each. `coming` are those after the present one.
+    fn look_ahead(&self, coming: &[PartitionId]) {
+        const DISTANCE: usize = 2;
+        let Some(&id) = coming.get(DISTANCE) else { return };
+        match self.roles.get(&id) {
+            Some(Role::Leader(leader)) => prefetch_value(&**leader),
+            Some(Role::Follower(follower)) => prefetch_value(&**follower),
+            _ => {}
+        }
+        self.cx.store.log(id).into_iter().for_each(prefetch_value);
+    }
+
     fn set_time(&mut self, now: Now) {
         self.cx.now = now;
         self.cx.clock.advance(now.at, self.review_at);

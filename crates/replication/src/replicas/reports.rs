@@ -1,5 +1,6 @@
 //! What the data plane looks at about twice a second, and passes on to the controller.
 
+use rustc_hash::FxHashSet;
 use shoal_base::{BrokerId, Now};
 use shoal_metadata::{DiskUsage, Request, SetAside, UsageReport};
 use shoal_storage::Certainty;
@@ -23,7 +24,10 @@ impl Replicas {
 
     /// To be called twice a second, since the controller soon forgets.
     pub fn report_owed_compactions(&mut self) {
-        self.roles.keys().for_each(|&id| self.cx.report_if_compaction_is_owed(id));
+        let compacted = self.cx.image.topics().filter(|topic| topic.config.retention.compact);
+        let compacted = FxHashSet::from_iter(compacted.map(|topic| topic.id));
+        let ids = self.roles.keys().filter(|id| compacted.contains(&id.topic));
+        ids.for_each(|&id| self.cx.report_if_compaction_is_owed(id));
     }
 
     pub(super) fn take_owed_compactions(&mut self) -> Option<Request> {
@@ -46,16 +50,15 @@ impl Replicas {
 
     /// Returns a report for the controller when one is due.
     pub fn report_usage(&mut self, now: Now) -> Option<UsageReport> {
-        let store = &self.cx.store;
-        let disk = DiskUsage { stored_bytes: store.stored_bytes(), free_bytes: store.usable_bytes() };
-        self.review_room(now, disk);
+        self.set_time(now);
+        let disk = self.usage_reporter.measure_disk(&self.cx);
+        self.review_room(disk);
         self.usage_reporter.report(&self.cx, &mut self.roles, disk)
     }
 
     /// A replica stops arriving when only a third is left of the room that moves are to leave. The controller calls
     /// its move off at half, so it does not wait for ever.
-    fn review_room(&mut self, now: Now, disk: DiskUsage) {
-        self.set_time(now);
+    fn review_room(&mut self, disk: DiskUsage) {
         self.cx.room_for_writes = disk.capacity() / 300 * (100 - self.cx.image.settings().move_disk_percent);
         for role in self.roles.values_mut() {
             if let Role::Follower(follower) = role {

@@ -67,8 +67,12 @@ impl Replicas {
         // A partition that changed roles may be listed for each of them.
         watched.sort_unstable();
         watched.dedup();
-        watched.retain(|&id| self.review_partition(id, &mut asks));
-        self.cx.watched.append(&mut watched);
+        for (at, &id) in watched.iter().enumerate() {
+            self.look_ahead(&watched[at + 1..]);
+            if self.review_partition(id, &mut asks) {
+                self.cx.watched.push(id);
+            }
+        }
         self.repairs.review(&mut self.cx, &mut self.roles, &mut asks);
         self.replacements.review(&mut self.cx, &self.roles);
         self.verifications.review(&mut self.cx, &mut self.roles, &mut asks.verified);

@@ -65,6 +65,7 @@ impl Store {
             return;
         }
         if self.may_begin_checkpoint()
+            && self.tails.planned.is_empty()
             && (self.checkpoints.draining_to.is_some() || self.is_checkpoint_due(now))
         {
             self.approach_checkpoint();
@@ -134,10 +135,10 @@ impl Store {
             .saturating_sub(unflushed / 8);
         if target > carried {
             mark!("storage: a checkpoint flushes in parts");
-            self.flush_down_to(target + unsynced, false);
+            self.begin_flushing_down_to(target + unsynced);
             self.checkpoints.draining_to = Some(target);
         } else {
-            self.flush_down_to(carried, true);
+            self.flush_at_once_down_to(carried);
             self.begin_checkpoint();
         }
     }

@@ -5,10 +5,13 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::mem;
 
-use shoal_base::{Moment, Offset, PartitionId};
+use shoal_base::{Moment, Offset, PartitionId, Threshold, mark, threshold};
 
 use super::Store;
 use crate::log::Log;
+
+/// A broker with many partitions has thousands of short tails to flush or evict at once, and writers wait meanwhile.
+const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll flushes or evicts", 256, 1);
 
 /// Batches that one flush gave to segments.
 struct Flushed {
@@ -23,6 +26,9 @@ struct Flushed {
 pub(super) struct Tails {
     /// The sum of their weights.
     pub unflushed: u64,
+    /// The logs that the next rounds flush, until they have freed so much more.
+    pub planned: VecDeque<PartitionId>,
+    to_free: u64,
     /// On their way to segments, and not to be evicted before they arrive.
     flushing: Vec<Flushed>,
     pub flushing_weight: u64,
@@ -48,21 +54,49 @@ impl Store {
     pub(super) fn flush_if_crowded(&mut self) {
         // What the WAL has yet to write is in memory anyway, and may need no second copy.
         let unsynced = self.wal.unsynced_weight();
-        if self.tails.unflushed > self.limits.unflushed + unsynced {
-            self.flush_down_to(self.limits.unflushed / 8 * 7 + unsynced, false);
+        if self.tails.planned.is_empty() && self.tails.unflushed > self.limits.unflushed + unsynced {
+            self.begin_flushing_down_to(self.limits.unflushed / 8 * 7 + unsynced);
         }
     }
 
-    pub(super) fn flush_down_to(&mut self, weight: u64, all: bool) {
-        let mut longest: Vec<_> =
-            self.logs.iter().map(|(&id, log)| (Reverse(log.tail.weight()), id)).collect();
-        longest.sort_unstable();
-        for (_, id) in longest {
+    pub(super) fn begin_flushing_down_to(&mut self, weight: u64) {
+        (self.tails.planned, self.tails.to_free) = (self.longest_first(), self.tails.unflushed.saturating_sub(weight));
+        self.go_on_flushing();
+    }
+
+    pub(super) fn go_on_flushing(&mut self) {
+        let mut flushed = 0;
+        while self.tails.to_free > 0 && let Some(&id) = self.tails.planned.front() {
+            if flushed == LOGS_A_POLL.get() {
+                mark!("storage: a flush goes on in the next round");
+                return;
+            }
+            self.tails.planned.pop_front();
+            let before = self.tails.unflushed;
+            if self.logs.contains_key(&id) {
+                self.flush(id, false);
+            }
+            let freed = before - self.tails.unflushed;
+            self.tails.to_free = self.tails.to_free.saturating_sub(freed);
+            flushed += usize::from(freed > 0);
+        }
+        self.tails.planned = VecDeque::new();
+    }
+
+    pub(super) fn flush_at_once_down_to(&mut self, weight: u64) {
+        for id in self.longest_first() {
             if self.tails.unflushed <= weight {
                 break;
             }
-            self.flush(id, all);
+            self.flush(id, true);
         }
+    }
+
+    fn longest_first(&self) -> VecDeque<PartitionId> {
+        let tails = self.logs.iter().map(|(&id, log)| (Reverse(log.tail.weight()), id));
+        let mut tails = Vec::from_iter(tails.filter(|&(weight, _)| weight != Reverse(0)));
+        tails.sort_unstable();
+        tails.into_iter().map(|(_, id)| id).collect()
     }
 
     pub(super) fn flush(&mut self, id: PartitionId, all: bool) {
@@ -92,8 +126,9 @@ impl Store {
 
     pub(super) fn evict(&mut self, now: Moment) {
         let Tails { cached, cached_weight, flushing, .. } = &mut self.tails;
+        let mut allowance = 0..LOGS_A_POLL.get();
         while let Some((_, old)) =
-            cached.pop_front_if(|(expiry, _)| *expiry <= now || *cached_weight > self.limits.cached)
+            cached.pop_front_if(|(expiry, _)| *expiry <= now && allowance.next().is_some() || *cached_weight > self.limits.cached)
         {
             *cached_weight -= old.weight;
             // After a truncation, the same offsets may be on their way to a segment again.

@@ -392,7 +392,7 @@ impl Store {
             self.wal.deadline(),
             self.background.deadline(),
             self.upkeep_deadline(),
-            self.sweep.due,
+            self.sweep.deadline(),
             self.set_aside.retry_at,
         ]);
         let reading = earliest([self.reads.deadline(), self.repairing_deadline()]);

@@ -253,6 +253,9 @@ impl Store {
     fn flush_now(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.background.is_caught_up() {
             self.flush_if_crowded();
+            while !self.tails.planned.is_empty() {
+                self.go_on_flushing();
+            }
         }
         if let Some(mut round) = self.background.poll(Moment::START, false) {
             round.run(disk);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{ClusterTime, Moment, Now, Offset, PartitionId, Skip, earliest, mark};
+use shoal_base::{ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, earliest, mark, threshold};
 
 use super::{Notice, Store};
 use crate::background::Garbage;
@@ -18,6 +18,8 @@ const DELAY: Duration = Duration::from_secs(1);
 const URGENT_DELAY: Duration = Duration::from_millis(50);
 /// The date, which retention goes by, drifts from the monotonic clock, which timers go by.
 const LONGEST_DELAY: Duration = Duration::from_secs(600);
+/// A look at twenty thousand would hold up the writers for 10 ms and more.
+const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll sweeps", 1024, 1);
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -25,7 +27,8 @@ pub(super) struct Sweep {
     pub touched: bool,
     /// The same, of a log whose readers would have to wait for a pass.
     is_urgent: bool,
-    pub due: Option<Moment>,
+    due: Option<Moment>,
+    running: Option<Running>,
     /// Logs that want a flush or a pass, in turn, each with how far it may be compacted and what it has that was given up.
     pub needy: VecDeque<(PartitionId, Offset, Vec<Skip>)>,
     /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
@@ -35,6 +38,23 @@ pub(super) struct Sweep {
     resting: Option<Box<Pass>>,
     /// The last pass was one that `needy` asked for.
     has_compacted: bool,
+}
+
+/// A sweep that has begun, and what it has found so far.
+struct Running {
+    began: Moment,
+    left: VecDeque<PartitionId>,
+    /// No log was needy when it began.
+    refill: bool,
+    next_in: Option<Duration>,
+    lap_ends: Option<Moment>,
+    wasted: Option<FileId>,
+}
+
+impl Sweep {
+    pub fn deadline(&self) -> Option<Moment> {
+        self.running.as_ref().map(|running| running.began).or(self.due)
+    }
 }
 
 impl Store {
@@ -47,13 +67,22 @@ impl Store {
         if mem::take(&mut sweep.is_urgent) {
             sweep.due = earliest([sweep.due, Some(now.at + URGENT_DELAY)]);
         }
-        if sweep.due.is_none_or(|due| now.at < due) {
+        let begin = || Running {
+            began: now.at,
+            left: self.logs.keys().copied().collect(),
+            refill: sweep.needy.is_empty(),
+            next_in: None,
+            lap_ends: None,
+            wasted: None,
+        };
+        let running = sweep.running.take().or_else(|| sweep.due.take_if(|due| *due <= now.at).map(|_| begin()));
+        let Some(Running { began, mut left, refill, mut next_in, mut lap_ends, mut wasted }) = running else {
             return;
-        }
-        let (time, refill) = (self.timekeeper.time(now), sweep.needy.is_empty());
+        };
+        let time = self.timekeeper.time(now);
         let uptime = Moment::START + Duration::from_millis(time.uptime_ms.cast_unsigned());
-        let (mut next_in, mut lap_ends, mut wasted) = (None, None, None);
-        for (&id, log) in &mut self.logs {
+        for id in left.drain(..left.len().min(LOGS_A_POLL.get())) {
+            let Some(log) = self.logs.get_mut(&id) else { continue };
             let Some(retention) = log.retention else { continue };
             let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
             let mut expiry = Expiry::default();
@@ -92,8 +121,14 @@ impl Store {
             }
             lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
+        if !left.is_empty() {
+            mark!("storage: a sweep goes on in the next poll");
+            sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
+            return;
+        }
         let next_in = next_in.into_iter().chain(self.review_erasure(time)).min();
         self.sweep.due = earliest([
+            self.sweep.due,
             next_in.map(|time_left| now.at + time_left.clamp(DELAY, LONGEST_DELAY)),
             lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
         ]);

@@ -54,6 +54,7 @@ impl Store {
             return None;
         }
         if self.wal.has_begun() && !self.background.is_stuck() {
+            self.go_on_flushing();
             self.advance_checkpoint(now.at);
             self.flush_if_crowded();
         }
