@@ -29,7 +29,7 @@ impl World {
         while now.at - Now::default().at < deadline {
             store.set_date(Date::by_own_clock(now));
             store.poll(now, &mut jobs);
-            if jobs.is_empty() {
+            if jobs.is_empty() && store.deadline().is_none_or(|due| due > now.at) {
                 now = Now { at: now.at + ms(250), unix_ms: now.unix_ms + 250 };
             }
             jobs.drain(..).for_each(|job| store.handle_done(now, job.run(&disk)));

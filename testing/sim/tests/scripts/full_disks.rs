@@ -112,7 +112,8 @@ fn so_it_does_if_the_follower_has_taken_the_write_and_found_no_room() {
                 sim.expect(FAILOVER, "C leads", || sim.leader_of(&partition) == Some(C)).await;
                 sim.repair(&[C], &[B]);
                 let has_it = || sim.log_of(B, &partition).unwrap().end > WRITTEN;
-                sim.delay_jobs(B, JobKind::Wal, ms(5));
+                // Neither may store the write in the moment before the disk is filled.
+                [JobKind::Wal, JobKind::Segments].into_iter().for_each(|kind| sim.delay_jobs(B, kind, ms(5)));
                 sim.expect(secs(2), "B takes the write", has_it).await;
                 sim.fill_disk_despite_reserve(B, Drive::Logs, 0);
             }
