@@ -156,13 +156,16 @@ impl Store {
         self.producers.most_saved = self.producers.most_saved.max(self.producers.used.total());
         let replay_from = self.wal.begin_checkpoint();
         self.sharing.open_from = replay_from.shared_file();
+        // It takes megabytes, and growing it would touch twice as much fresh memory while writers wait.
+        let mut logs = Vec::with_capacity(self.logs.len());
+        logs.extend(self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))));
         let checkpoint = Checkpoint {
             number: checkpoints.begun,
             replay_from,
             next_file: self.upkeep.next_file,
             producer_budget: self.producers.limit,
             uptime_ms: self.timekeeper.uptime_ms(),
-            logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
+            logs,
             further_damage: (self.logs.iter())
                 .flat_map(|(&id, log)| log.damage().skip(1).map(move |it| (id, it.start)))
                 .take(MOST_FURTHER_DAMAGE)

@@ -19,7 +19,7 @@ const URGENT_DELAY: Duration = Duration::from_millis(50);
 /// The date, which retention goes by, drifts from the monotonic clock, which timers go by.
 const LONGEST_DELAY: Duration = Duration::from_secs(600);
 /// A look at twenty thousand would hold up the writers for 10 ms and more.
-const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll sweeps", 1024, 1);
+const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll sweeps", 512, 1);
 
 #[derive(Default)]
 pub(super) struct Sweep {
