@@ -51,20 +51,3 @@ pub fn lower_thread_priority() {
         _ = setpriority_process(None, usual + 5);
     }
 }
-
-/// Has this thread, and those that it starts, run sooner when they wake on a busy core, but get no more of it. That needs
-/// no privilege. Linux heeds it from 6.12 on.
-#[cfg(target_os = "linux")]
-pub fn ask_for_short_slices() {
-    const SLICE: Duration = Duration::from_micros(500);
-    // SAFETY: all zeros are valid attributes, and the kernel reads and writes no more than their size.
-    unsafe {
-        let mut attributes: libc::sched_attr = std::mem::zeroed();
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0) == 0
-            && attributes.sched_policy == libc::SCHED_OTHER as u32
-        {
-            attributes.sched_runtime = SLICE.as_nanos() as u64;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-        }
-    }
-}

@@ -65,8 +65,6 @@ pub struct ControlLoop {
 
 impl ControlLoop {
     pub fn run(mut self) -> Result<(), Error> {
-        #[cfg(target_os = "linux")]
-        crate::process::ask_for_short_slices();
         let disk_worker = Workers::new("metadata", 1);
         let tickler = Workers::new("tickles", 1);
         let (hanger, client_ports) = (Workers::new("hang-ups", 1), Arc::new(self.client_ports.clone()));
