@@ -14,7 +14,7 @@ import systems
 from brokers import BrokerMachine, LocalBroker
 from shoal_rig.broker import lose_memory
 from shoal_rig.client import CLIENT_PORT, HTTP_PORT
-from shoal_rig.shell import run, until
+from shoal_rig.shell import pinned, run, until
 from timetable import Table, Timetable
 
 # Below any range of ephemeral ports, since the proxy shares its machine with clients.
@@ -28,7 +28,8 @@ FORGET_EVERY_S = 10
 
 class ZonedBroker(LocalBroker):
     def command(self) -> list[str]:
-        return super().command() + self.flags() if self.cluster.plan.is_shoal else self.tuned_kafka()
+        plan = self.cluster.plan
+        return pinned(plan.args.cores, super().command() + self.flags() if plan.is_shoal else self.tuned_kafka())
 
     def flags(self) -> list[str]:
         plan, args = self.cluster.plan, self.cluster.plan.args
@@ -41,7 +42,7 @@ class ZonedBroker(LocalBroker):
         return list(map(str, flags))
 
     def tuned_kafka(self) -> list[str]:
-        plan, cores = self.cluster.plan, len(os.sched_getaffinity(0))
+        plan, cores = self.cluster.plan, len(self.cluster.plan.args.cores)
         self.data.mkdir(parents=True, exist_ok=True)
         keystore = self.data / "keystore.pem"
         keystore.write_text(plan.key.read_text() + plan.certificate.read_text())

@@ -72,9 +72,10 @@ class Miniature:
         options = dict(brokers=",".join(hosts[: self.count]), loads=",".join(hosts[self.count :]), keys=self.args.data)
         if self.args.addresses == "floating":
             options |= {"floating-ips": ",".join(floating), "floating-ip-hook": systems.HERE / "floating-ip-hook"}
-        command = command + flags(options)
+        # A broker may have one core, from which the rig's own gauges and probes must take nothing.
+        command = pinned(self.cores[-1], command + flags(options))
         machines = [
-            subprocess.Popen(["ip", "netns", "exec", name, *pinned(cores, [*command, f"--me={host}"])])
+            subprocess.Popen(["ip", "netns", "exec", name, *command, f"--me={host}", f"--cores={cores}"])
             for name, host, cores in zip(self.names, hosts, self.cores)
         ]
         for machine in machines:

@@ -18,7 +18,7 @@ class ZoneGauges(Gauges):
     def __init__(self, plan: Timetable, brokers: Sequence[Broker]) -> None:
         args = plan.args
         super().__init__(plan, args.me, args.data, brokers)
-        self.zone, self.crossed = plan.zones[args.me], 0
+        self.zone, self.crossed, self.cores = plan.zones[args.me], 0, args.cores
         self.zones = {plan.addresses[host]: zone for host, zone in plan.zones.items()}
         self.zones |= {address: plan.zones[host] for address, host in zip(args.floating_ips, args.brokers)}
 

@@ -24,7 +24,7 @@ KNOCK_LOST_S = 0.9
 
 class Gauges:
     def __init__(self, plan, me, folder, brokers):
-        self.plan, self.brokers = plan, brokers
+        self.plan, self.brokers, self.cores = plan, brokers, os.sched_getaffinity(0)
         self.others = [address for host, address in plan.addresses.items() if host != me]
         folder.mkdir(parents=True, exist_ok=True)
         self.file = tempfile.TemporaryFile(dir=folder)
@@ -80,7 +80,7 @@ class Gauges:
 
     def usage(self):
         rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
-        ticks = [sum(int(rows[f"cpu{core}"][column]) for core in os.sched_getaffinity(0)) for column in range(1, 9)]
+        ticks = [sum(int(rows[f"cpu{core}"][column]) for core in self.cores) for column in range(1, 9)]
         totals = {"brokers_cpu_s": sum(map(Broker.sample, self.brokers)), "packets": int(self.packets_sent.read_text())}
         spent = [now - then for now, then in zip(ticks, self.ticks or ticks)]
         _user, _nice, _system, idle, waiting, _hard, _soft, stolen = spent
