@@ -55,13 +55,6 @@ const RECENT_TURNS: u32 = 8;
 /// The longest that a disk can hold up clients and links.
 const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
 
-fn variant() -> u64 {
-    std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs() / 2 % 7
-}
-fn cap(pace: Duration) -> Duration {
-    pace.min(Duration::from_micros([9000, 1500, 500, 1500, 500, 0, 1500][variant() as usize]))
-}
-
 pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
@@ -161,15 +154,7 @@ impl DataLoop {
         let mut this = Box::new(self);
         loop {
             match this.begin_turn() {
-                Some(sync) if ![3, 4, 5].contains(&variant()) && this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
-                    if variant() == 6 {
-                        let now = clock::now();
-                        let mut outputs = mem::take(&mut this.outputs);
-                        this.poll(now, &mut outputs);
-                        outputs.drain(..).try_for_each(|output| this.carry_out(now.at, output))?;
-                        this.outputs = outputs;
-                        this.flush(now.at);
-                    }
+                Some(sync) if this.mean_turn < SHORT_TURN && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
                 sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
@@ -277,7 +262,7 @@ impl DataLoop {
         let syncing = self.plane.wants_sync().then_some(Moment::START);
         self.deadline = earliest([self.plane.deadline(), undone, accepting, syncing]);
         if self.stop_by.is_none() && undone.is_none_or(|due| due > now.at) {
-            self.rest_until(self.turn_began + cap(self.plane.pace(now.at)));
+            self.rest_until(self.turn_began + self.plane.pace(now.at));
         }
         Ok(())
     }
@@ -453,7 +438,7 @@ impl DataLoop {
                 .spawn(run)
                 .expect("the system allows another thread");
         }
-        let jobs = self.io_threads.send(cap(self.plane.pace(now)));
+        let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
         self.links.here.flush();
         self.clients.flush(now, clock::moment);
