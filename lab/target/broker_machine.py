@@ -121,7 +121,8 @@ class ZonedBrokerMachine(BrokerMachine):
         """As docs/upgrading.md says: one at a time, each once all copies are in sync."""
         plan, node = self.plan, self.broker.node
         hosts, seconds = plan.args.brokers, plan.scenario["seconds"]
-        plan.sleep_until(plan.second() + UPGRADES_SHARE * plan.scenario["row_s"] * node / len(hosts))
+        begins, ends = plan.scenario["periods"]["upgrade"]
+        plan.sleep_until(begins + UPGRADES_SHARE * (ends - begins) * node / len(hosts))
         if node == 0 or until(seconds - plan.second(), lambda: is_upgraded(hosts[node - 1])):
             with self.stop(victims):
                 self.system = plan.args.system

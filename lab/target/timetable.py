@@ -22,13 +22,14 @@ def whole_scenario() -> Table:
 
 
 def change(scenario: Table, text: str) -> None:
-    """Takes KEY=NUMBER for the scenario, STREAM.KEY=NUMBER for one stream, or streams.KEY=NUMBER for them all."""
+    """Takes KEY=NUMBER for the scenario, NAME.KEY=NUMBER for a stream or a row, or streams.KEY=NUMBER."""
     name, _, number = text.partition("=")
     owner, _, key = name.strip().rpartition(".")
     streams = [stream for stream in scenario["streams"] if owner in (stream["name"], "streams")]
-    tables = [scenario] if not owner and isinstance(scenario.get(key), int) else streams
+    rows = [row for name, row in scenario["rows"].items() if (owner, key) == (name, "row_s")]
+    tables = [scenario] if not owner and isinstance(scenario.get(key), int) else streams + rows
     if not tables or not number.strip().isdigit():
-        raise SystemExit(f"--change {text}: give a key or a stream of scenario.toml, and a whole number")
+        raise SystemExit(f"--change {text}: give a key, a stream or a row of scenario.toml, and a whole number")
     for table in tables:
         table[key] = int(number)
 
@@ -52,11 +53,12 @@ def scenario_of(args: Namespace, rows: list[str]) -> Table:
         scenario[key] = round(scenario[key] * args.fraction)
     scenario["streams"] = list(parts_of_streams(scenario, args.fraction))
 
-    length = scenario["row_s"]
     scenario |= dict(fraction=str(args.fraction), changes=args.change, addresses=args.addresses, brokers_a_machine=1)
-    scenario |= dict(seconds=length * len(rows), periods={}, faults=[], replays=[])
-    for place, name in enumerate(rows):
-        row, begins = scenario["rows"][name], place * length
+    scenario |= dict(seconds=0, periods={}, faults=[], replays=[])
+    for name in rows:
+        row, begins = scenario["rows"][name], scenario["seconds"]
+        length = row.get("row_s", scenario["row_s"])
+        scenario["seconds"] += length
         scenario["periods"][name] = [begins, begins + length]
         if fault := row.get("fault"):
             times = dict(at_s=begins + fault["at"] * length, for_s=fault.get("lasts", 0) * length)

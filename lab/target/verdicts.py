@@ -112,8 +112,10 @@ def waits(figures: Sequence[float | None]) -> str:
 def clients_saw(run: Table, name: str) -> dict[str, str]:
     row, it = run["scenario"]["rows"][name], run["periods"][name]
     whole = it.get("whole_after_s")
+    begins, ends = run["scenario"]["periods"][name]
     return {
         "Row": row["title"],
+        "Seconds": str(ends - begins),
         "Median": wait(it["p50_ms"]),
         "p99, p99.9, longest": waits(it["waits_ms"]),
         "Of Java's alone": waits(it["java_ms"]),
@@ -145,13 +147,13 @@ def tables(title: str, runs: list[Table]) -> Iterator[str]:
     rate = sum(stream["rate"] for stream in scenario["streams"])
     connections = max(period["connections"] for run in runs for period in run["periods"].values())
     yield (
-        f"{title}: {scenario['fraction']} of the target, with {scenario['addresses']} addresses and rows of"
-        f" {scenario['row_s']} s. {first['brokers']} brokers had {first['cores'][0]} cores, {rate:,.0f} records a second"
+        f"{title}: {scenario['fraction']} of the target, with {scenario['addresses']} addresses."
+        f" {first['brokers']} brokers had {first['cores'][0]} cores, {rate:,.0f} records a second"
         f" and {connections:,} connections. {sum(run['checked'] for run in runs):,} records were checked."
     )
     for run in runs:
-        if run["scenario"]["replays"]:
-            yield f"The replay ran at {run['replayed'] / scenario['row_s'] / rate:.1f} times the write rate."
+        for replay in run["scenario"]["replays"]:
+            yield f"The replay ran at {run['replayed'] / replay['for_s'] / rate:.1f} times the write rate."
         yield from (f"In `{'+'.join(run['periods'])}`, {trouble}" for trouble in troubles(run))
     for cells in clients_saw, machines_did:
         rows = [cells(run, name) for run in runs for name in run["periods"]]
