@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (324)
+## Fixed (325)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
@@ -108,16 +108,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [closed-window-resets](closed-window-resets.md), [crash-beside-silent-voter](crash-beside-silent-voter.md), [damage-not-read-again](damage-not-read-again.md),
   [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
   [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
-  [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
-  [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
-  [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
-  [franz-go-waits](franz-go-waits.md), [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md),
-  [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md), [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md),
-  [hangs-up-without-controller](hangs-up-without-controller.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
-  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
-  [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
-  [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
-  [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
+  [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
+  [demoted-leader-comes-back](demoted-leader-comes-back.md), [drained-broker-rejoins](drained-broker-rejoins.md),
+  [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md),
+  [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
+  [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
+  [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
+  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
+  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md), [large-packets-lost](large-packets-lost.md),
+  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md),
+  [limping-leader](limping-leader.md), [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
   [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
-use shoal_base::{Frame, Moment, Now, PeerHealth, earliest, mark};
+use shoal_base::{BrokerId, Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
 use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, Replicas};
@@ -83,6 +83,7 @@ pub enum DataOutput {
 }
 
 pub struct DataPlane {
+    me: BrokerId,
     api: Api,
     replicas: Replicas,
     /// Small writes wait here for a few others, or for any other input, so that their memory can be fetched together.
@@ -116,6 +117,7 @@ impl DataPlane {
             replicas: Replicas::new(config.registration.sender(), store),
             writes: Vec::new(),
             serving: false,
+            me: config.registration.id,
             has_floating_ip: config.registration.floating_ip.is_some(),
             new_clients: (Vec::new(), Moment::START),
             explain_at: None,
@@ -329,7 +331,9 @@ impl DataPlane {
 
     /// For the scheduler, after each poll.
     pub fn pressure(&self) -> Pressure {
-        Pressure { is_congested: self.congested, may_shed: self.replicas.image().settings().shed_load }
+        let image = self.replicas.image();
+        let is_demoted = image.broker_state(self.me).is_some_and(|it| it.is_demoted());
+        Pressure { is_congested: self.congested, may_shed: image.settings().shed_load, is_demoted }
     }
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].

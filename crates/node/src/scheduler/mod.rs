@@ -117,9 +117,13 @@ pub struct Scheduler<S> {
     light: LightRate,
     room: Room,
     room_is_next: bool,
+    turn_began: Moment,
+    /// What clients get of this turn.
+    part: Duration,
     turn_left: Duration,
-    /// What the last turn's replies took.
+    /// What the last turn's replies took, and its visits.
     replying: Duration,
+    visiting: Duration,
     /// Pays for the long visits of all tenants.
     long_visits: TokenBucket<800>,
     /// The latest [pass](tenants::Usage::pass_at) that has been given out.
@@ -149,8 +153,11 @@ impl<S: Socket> Scheduler<S> {
             light: LightRate::default(),
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
+            turn_began: Moment::START,
+            part: visit::TURN.get(),
             turn_left: Duration::ZERO,
             replying: Duration::ZERO,
+            visiting: Duration::ZERO,
             long_visits: TokenBucket::default(),
             last_pass: Moment::START,
             rest_until: Moment::START,
@@ -251,7 +258,7 @@ impl<S: Socket> Scheduler<S> {
 
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
-        let for_visits = self.time_for_visits();
+        let for_visits = self.time_for_visits(now);
         self.turn_left = if now < self.rest_until { Duration::ZERO } else { for_visits };
         for id in std::mem::take(&mut self.lingering) {
             if let Some(&slot) = self.slots.get(&id).filter(|&&slot| self.connections[slot].lingers) {

@@ -17,6 +17,8 @@ pub struct Pressure {
     pub is_congested: bool,
     /// The cluster's settings let a [`Window`] hold heavy producers back.
     pub may_shed: bool,
+    /// This broker has lost its leaderships for being slow.
+    pub is_demoted: bool,
 }
 
 pub struct Room {

@@ -25,7 +25,9 @@ use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Tim
 /// What all clients together get of a turn, for their replies and their visits. The one that is under way is finished.
 pub const TURN: Threshold<Duration> =
     threshold!("node: the clients' part of a turn", Duration::from_millis(1), Duration::from_micros(5));
-/// However long replies take, visits get one part in so many of [`TURN`].
+/// The most that clients get of a demoted broker's turn.
+const LONGEST_PART: Duration = Duration::from_millis(250);
+/// However long replies take, visits get one part in so many of the clients' time.
 const LEAST_FOR_VISITS: u32 = 8;
 /// What one visit takes in, so that one read and one write serve all the small requests that a producer has in flight.
 const VISIT_BYTES: usize = 16 * SMALL_REQUEST;
@@ -55,7 +57,7 @@ const OTHERS_TO_STRANGERS: u64 = 4;
 impl<S: Socket> Scheduler<S> {
     /// For how long the driver may write replies in one turn. The rest wait for the next.
     pub fn time_for_replies(&self) -> Duration {
-        TURN.get()
+        self.part
     }
 
     /// The next turn's visits get that much less.
@@ -63,8 +65,14 @@ impl<S: Socket> Scheduler<S> {
         self.replying = took;
     }
 
-    pub(super) fn time_for_visits(&mut self) -> Duration {
-        TURN.get().saturating_sub(mem::take(&mut self.replying)).max(TURN.get() / LEAST_FOR_VISITS)
+    /// Links go first since writes wait for them, and on a starved broker they take all the time there is. Once that is
+    /// demoted, it is its clients who wait, to be told of their new leaders. So they then get as much as all else took.
+    pub(super) fn time_for_visits(&mut self, now: Moment) -> Duration {
+        let (replying, visiting) = (mem::take(&mut self.replying), mem::take(&mut self.visiting));
+        let all_else = (now - mem::replace(&mut self.turn_began, now)).saturating_sub(replying + visiting);
+        let most = if self.room.pressure.is_demoted { LONGEST_PART } else { TURN.get() };
+        self.part = all_else.clamp(TURN.get(), most);
+        self.part.saturating_sub(replying).max(self.part / LEAST_FOR_VISITS)
     }
 
     /// Visits connections until nobody waits, or the turn's time is spent. It may be called again in the same turn.
@@ -225,6 +233,7 @@ impl<S: Socket> Scheduler<S> {
 
     fn charge(&mut self, now: Moment, key: Key, here: Duration, elsewhere: Duration) {
         self.turn_left = self.turn_left.saturating_sub(here);
+        self.visiting += here;
         if here > NOTICED_VISIT || self.tenants[key.tenant].tenant == Tenant::Strangers {
             self.tenants.kept_busy[0] += here;
         }

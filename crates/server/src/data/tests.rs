@@ -141,7 +141,7 @@ impl Broker {
     }
 
     fn set_congested(&mut self, is_congested: bool) {
-        self.clients.scheduler.set_pressure(Pressure { is_congested, may_shed: false });
+        self.clients.scheduler.set_pressure(Pressure { is_congested, ..Pressure::default() });
     }
 
     fn until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {

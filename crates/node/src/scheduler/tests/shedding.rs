@@ -54,7 +54,7 @@ impl Model {
         let (now, busy_until, clients, answers, has_shed, slow_disks, gathered, burst_lasts) =
             Default::default();
         let mut scheduler = Scheduler::new(ClientLimits::default());
-        scheduler.set_pressure(Pressure { is_congested: false, may_shed: true });
+        scheduler.set_pressure(Pressure { may_shed: true, ..Pressure::default() });
         Self {
             now,
             scheduler,

@@ -379,3 +379,19 @@ fn a_long_list_goes_in_beside_tenants_whose_short_requests_take_long() {
     }
     assert!(waits.iter().all(|it| it.2 < ms(2000)), "{waits:?}");
 }
+
+#[test]
+fn a_demoted_broker_whose_links_take_all_its_time_still_gets_round_its_clients() {
+    let time_for_all = |is_demoted| {
+        let mut broker = Broker::new();
+        broker.scheduler.set_pressure(Pressure { is_demoted, ..Pressure::default() });
+        broker.add_greedy(user("crowd"), 1000, CHEAP);
+        while broker.served.len() < 1000 {
+            broker.now = broker.now + ms(50);
+            assert!(broker.turn() <= ms(50) + CHEAP, "its links keep half of the time");
+        }
+        broker.now - Moment::START
+    };
+    assert!(time_for_all(true) < ms(250));
+    assert!(time_for_all(false) > ms(4000), "while writes wait for its links, those go first");
+}
