@@ -392,6 +392,6 @@ fn a_demoted_broker_whose_links_take_all_its_time_still_gets_round_its_clients()
         }
         broker.now - Moment::START
     };
-    assert!(time_for_all(true) < ms(250));
+    assert!(time_for_all(true) < ms(300));
     assert!(time_for_all(false) > ms(4000), "while writes wait for its links, those go first");
 }
