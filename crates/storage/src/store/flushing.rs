@@ -60,13 +60,16 @@ impl Store {
     }
 
     pub(super) fn begin_flushing_down_to(&mut self, weight: u64) {
-        (self.tails.planned, self.tails.to_free) = (self.longest_first(), self.tails.unflushed.saturating_sub(weight));
+        (self.tails.planned, self.tails.to_free) =
+            (self.longest_first(), self.tails.unflushed.saturating_sub(weight));
         self.go_on_flushing();
     }
 
     pub(super) fn go_on_flushing(&mut self) {
         let mut flushed = 0;
-        while self.tails.to_free > 0 && let Some(&id) = self.tails.planned.front() {
+        while self.tails.to_free > 0
+            && let Some(&id) = self.tails.planned.front()
+        {
             if flushed == LOGS_A_POLL.get() {
                 mark!("storage: a flush goes on in the next round");
                 return;
@@ -127,9 +130,9 @@ impl Store {
     pub(super) fn evict(&mut self, now: Moment) {
         let Tails { cached, cached_weight, flushing, .. } = &mut self.tails;
         let mut allowance = 0..LOGS_A_POLL.get();
-        while let Some((_, old)) =
-            cached.pop_front_if(|(expiry, _)| *expiry <= now && allowance.next().is_some() || *cached_weight > self.limits.cached)
-        {
+        while let Some((_, old)) = cached.pop_front_if(|(expiry, _)| {
+            *expiry <= now && allowance.next().is_some() || *cached_weight > self.limits.cached
+        }) {
             *cached_weight -= old.weight;
             // After a truncation, the same offsets may be on their way to a segment again.
             if let Some(log) = self.logs.get_mut(&old.id) {

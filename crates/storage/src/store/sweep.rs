@@ -75,7 +75,8 @@ impl Store {
             lap_ends: None,
             wasted: None,
         };
-        let running = sweep.running.take().or_else(|| sweep.due.take_if(|due| *due <= now.at).map(|_| begin()));
+        let running =
+            sweep.running.take().or_else(|| sweep.due.take_if(|due| *due <= now.at).map(|_| begin()));
         let Some(Running { began, mut left, refill, mut next_in, mut lap_ends, mut wasted }) = running else {
             return;
         };
