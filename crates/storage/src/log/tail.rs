@@ -362,7 +362,8 @@ mod tests {
         for (offset, size) in (0..100).zip([100, PACKED_BELOW.get()].into_iter().cycle()) {
             tail.push(&NewBatch::wrap(&vec![0; size], 1, 0, None).place(offset, LeaderEpoch(0)));
         }
-        let taken: usize = tail.packs.drain(..).map(|pack| pack.bytes.try_into_mut().unwrap().capacity()).sum();
+        let taken: usize =
+            tail.packs.drain(..).map(|pack| pack.bytes.try_into_mut().unwrap().capacity()).sum();
         assert!(taken as u64 <= tail.weight(), "{taken}");
     }
 }
