@@ -76,13 +76,13 @@ pub(super) struct LargeResponses {
 }
 
 impl LargeResponses {
-    /// For one more, while other fetches have gathered so much. Even shares fill half the room, and leave the rest to newcomers.
+    /// For one more, while other fetches have gathered so much. Even shares fill two thirds of the room, and leave the rest to newcomers.
     pub fn share(&mut self, now: Moment, gathered: usize) -> usize {
         while let Some(&(_, oldest)) = self.by_age.first().filter(|(at, _)| now - *at >= HELD_FOR) {
             self.forget(oldest);
         }
         let (room, responses) = (ROOM.get(), self.sent.len() + 1);
-        (room / 2 / responses).min(room.saturating_sub(self.bytes + gathered)).max(room / LEAST_SHARE)
+        (room / 3 * 2 / responses).min(room.saturating_sub(self.bytes + gathered)).max(room / LEAST_SHARE)
     }
 
     pub fn note(&mut self, now: Moment, connection: ConnectionId, bytes: usize) {
