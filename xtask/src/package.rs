@@ -51,7 +51,7 @@ pub fn package() -> Result<()> {
 /// Naming the target keeps the flag from procedural macros, which cannot be static.
 fn build(host: &str) -> Result<PathBuf> {
     let arguments =
-        format!("build --profile.packaged --locked --package shoal --target {host} --target-dir target");
+        format!("build --profile packaged --locked --package shoal --target {host} --target-dir target");
     run(cargo(&arguments).env("RUSTFLAGS", "-C target-feature=+crt-static"))?;
     Ok(root().join(format!("target/{host}/packaged/shoal")))
 }
