@@ -47,7 +47,8 @@ def write_steadily(call: Json) -> None:
 
     def note(sent_at: float, error: object, record: Any) -> None:
         spans.append((sent_at, time.monotonic()))
-        assert not error and record.offset() == len(sums[record.partition()]), (error, record.offset())
+        # It gives no offset if only a later batch's success has told it of this one's. The ledger still holds it to its place.
+        assert not error and record.offset() in (None, len(sums[record.partition()])), (error, record.offset())
         sums[record.partition()].append(crc32(record.value()))
 
     producer.list_topics(topic)
