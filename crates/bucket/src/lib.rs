@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 pub use object_store;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -23,7 +23,7 @@ const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
 /// What one entry of a listing, or one deletion, counts for.
 const ENTRY_BYTES: u64 = 1 << 10;
 
-/// It drives the connections, while the threads that call gather and check the bytes.
+/// It drives the connections, and gathers what they bring. The threads that call check the bytes.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4).min(4));
     let mut builder = runtime::Builder::new_multi_thread();
@@ -58,12 +58,13 @@ impl Bucket {
 
     pub fn get(&self, key: &str) -> io::Result<Bytes> {
         let found = wait(0, self.store.get(&path(key)?))?;
-        wait(found.meta.size, found.bytes())
+        wait(found.meta.size, beside_connection(found.bytes()))
     }
 
     /// It gives less if the object ends within the range, and fails if it ends before.
     pub fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        wait(range.end.saturating_sub(range.start), self.store.get_range(&path(key)?, range))
+        let (store, path, bytes) = (self.store(), path(key)?, range.end.saturating_sub(range.start));
+        wait(bytes, beside_connection(async move { store.get_range(&path, range).await }))
     }
 
     /// The first keys in this folder, at any depth, that sort after `after`. They are in order, and fewer than `most`
@@ -123,6 +124,14 @@ fn wait<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> i
         Ok(outcome) => outcome.map_err(in_words),
         Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {} s", limit.as_secs()))),
     }
+}
+
+/// A body comes in small pieces, and each would otherwise wake two threads.
+async fn beside_connection<T: Send + 'static>(call: impl Future<Output = T> + Send + 'static) -> T {
+    if std::env::var("K_NOSPAWN").is_ok() { return call.await; } // KNOB
+    let (task, outcome) = call.remote_handle();
+    RUNTIME.spawn(task);
+    outcome.await
 }
 
 /// The innermost cause says what is wrong. The layers around it repeat the key, and count the retries.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
-use shoal_storage::{Lsn, Pick, Query, Store};
+use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
 use crate::job::{Done, Job};
 use crate::lanes::{Lane, Lanes};
@@ -150,6 +150,11 @@ impl Tiering {
         let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
         led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
             .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
+    }
+
+    /// For a client that has gone.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        self.reads.forget_reader(reader);
     }
 
     pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {

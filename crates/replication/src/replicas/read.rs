@@ -116,6 +116,7 @@ impl Replicas {
     /// For a client that has gone.
     pub fn forget_reader(&mut self, reader: Reader) {
         self.cx.store.forget_reader(reader);
+        self.cx.tiering.forget_reader(reader);
     }
 
     fn query_for(&self, Read { reader, id, from, isolation, pick }: Read) -> Result<Query, Refusal> {

@@ -34,6 +34,10 @@ const STREAM_LINGERS: Duration = Duration::from_secs(10);
 /// A fetch holds its other partitions back for a load, so one that has taken this long is no longer waited for.
 const OVERDUE: Duration = Duration::from_secs(2);
 
+fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |it| it.parse().unwrap()) } // KNOB
+static RAMP: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_RAMP", 2)); // KNOB
+static EIGHTHS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_EIGHTHS", 4)); // KNOB
+static PARTS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_PARTS", 8)); // KNOB
 pub enum Remote {
     /// With the aborted transactions among its batches.
     Found(Span, Arc<AbortedBatches>),
@@ -300,13 +304,13 @@ impl Reads {
         if next >= place.log.start() {
             self.streams.remove(&key);
         }
-        let window = (2 * earlier).min(ROOM.get() / AHEAD_SHARE.max(2 * self.streams.len()));
+        let window = (*RAMP * earlier).min(ROOM.get() / AHEAD_SHARE).min(ROOM.get() / 8 * *EIGHTHS / self.streams.len().max(1));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
             if ahead >= window || offset >= place.log.start() {
                 break;
             }
-            let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / 8)) {
+            let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / *PARTS)) {
                 Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
                 Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
                 Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
@@ -348,6 +352,13 @@ impl Reads {
 
     pub fn deadline(&self) -> Option<Moment> {
         earliest([self.cache.expire_at, self.loads.retry_at])
+    }
+
+    /// What was read ahead of it no longer keeps others from being read ahead of.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        for ((id, _), stream) in self.streams.extract_if(.., |key, _| key.1 == reader) {
+            self.cache.note_passed(id, stream.next - 1..Offset::MAX);
+        }
     }
 
     /// For a partition that is led no longer. Its history may be another by the next time.
