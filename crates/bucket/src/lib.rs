@@ -128,7 +128,6 @@ fn wait<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> i
 
 /// A body comes in small pieces, and each would otherwise wake two threads.
 async fn beside_connection<T: Send + 'static>(call: impl Future<Output = T> + Send + 'static) -> T {
-    if std::env::var("K_NOSPAWN").is_ok() { return call.await; } // KNOB
     let (task, outcome) = call.remote_handle();
     RUNTIME.spawn(task);
     outcome.await

@@ -22,6 +22,8 @@ pub struct Context {
     pub store: Store,
     pub links: Links,
     pub pace: Pace,
+    /// Uploads have their own, so that no rebuild starves them until the disk is full.
+    pub upload_pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
     pub controller: Option<BrokerId>,
@@ -88,6 +90,7 @@ impl Context {
             store,
             links: Links::default(),
             pace: Pace::default(),
+            upload_pace: Pace::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
             controller: None,

@@ -25,6 +25,8 @@ pub enum Output {
     Ask(TierRequest),
     /// A read of this partition may now give a different answer.
     Readable(PartitionId),
+    /// So many bytes have been read for uploads.
+    Gathered(usize),
 }
 
 /// Since the broker started.
@@ -181,6 +183,10 @@ impl Tiering {
         self.leading.confirm(confirmed, store.timekeeper().time(now), store);
     }
 
+    pub fn hold_uploads_until(&mut self, until: Option<Moment>) {
+        self.leading.uploads.rests_until = until;
+    }
+
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, mut output: impl FnMut(Output)) {
         if image.index == 0 || !self.has_store && image.tiers.store.is_none() {
             return;
@@ -217,6 +223,9 @@ impl Tiering {
                 self.ask_at = Some(now.at + ASK_AGAIN);
                 output(Output::Ask(request));
             }
+        }
+        if let bytes @ 1.. = mem::take(&mut self.leading.uploads.bytes_gathered) {
+            output(Output::Gathered(bytes as usize));
         }
         self.lanes.jobs.drain(..).map(Output::Job).for_each(&mut output);
         self.reads.loads.woken.drain(..).map(Output::Readable).for_each(output);

@@ -77,12 +77,14 @@ impl S3 {
             assert!(Instant::now() < deadline, "the S3 server does not listen");
             thread::sleep(Duration::from_millis(20));
         }
-        thread::spawn(move || {
+        // The threads that it starts inherit its name.
+        let accepting = thread::Builder::new().name("relay".into()).spawn(move || {
             for client in listener.incoming().flatten().take_while(|_| !relay.is_over.load(Relaxed)) {
                 let relay = Arc::clone(&relay);
                 thread::spawn(move || relay.serve(&client));
             }
         });
+        accepting.unwrap();
         s3
     }
 
@@ -105,6 +107,10 @@ impl S3 {
 
     pub fn set_weather(&self, weather: Weather) {
         *self.relay.weather.lock().unwrap() = weather;
+    }
+
+    pub fn process_id(&self) -> u32 {
+        self.server.id()
     }
 
     pub fn requests(&self) -> u64 {

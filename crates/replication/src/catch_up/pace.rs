@@ -1,4 +1,4 @@
-//! How fast this broker sends old data: as fast as it can, until its own writers suffer.
+//! How fast this broker sends old data, to followers or to the object store: as fast as it can, until its own writers suffer.
 //!
 //! It notes the mean wait of the writes in each tenth of a second. The longest would vary by more than the harm that is sought.
 //! An interval that is well above the usual one lowers the rate, and any other raises it. What is usual is learnt whenever
@@ -89,12 +89,12 @@ impl Pace {
         self.interval.waited += wait;
     }
 
-    /// A follower has fallen so much further behind.
+    /// A follower, or the object store, has fallen so much further behind.
     pub fn note_missed(&mut self, bytes: usize) {
         self.interval.missed += bytes;
     }
 
-    pub(super) fn advance(&mut self, now: Moment, throttle: u64) {
+    pub fn advance(&mut self, now: Moment, throttle: u64) {
         let passed = now - mem::replace(&mut self.now, now);
         self.throttled.per_second = Some(throttle.max(1) as f64);
         self.throttled.pay(passed);
@@ -154,7 +154,7 @@ impl Pace {
         self.paced.per_second.into_iter().chain(throttle).fold(f64::INFINITY, f64::min) as usize
     }
 
-    pub(super) fn charge(&mut self, hurry: Hurry, bytes: usize) {
+    pub fn charge(&mut self, hurry: Hurry, bytes: usize) {
         self.sent += bytes as u64;
         if hurry <= Hurry::Paced {
             self.interval.sent += bytes;
@@ -166,7 +166,7 @@ impl Pace {
         }
     }
 
-    pub(super) fn deadline(&self) -> Option<Moment> {
+    pub fn deadline(&self) -> Option<Moment> {
         self.paced.wait().or(self.throttled.wait()).map(|wait| self.now + wait)
     }
 }

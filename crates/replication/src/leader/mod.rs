@@ -194,6 +194,7 @@ impl Leader {
         let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
         assert!(log_end >= self.epoch_start, "a leader's log is not cut during its epoch");
         self.usage.count_write(batch.len());
+        cx.upload_pace.note_missed(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 

@@ -88,6 +88,7 @@ impl Writes {
             if done.written.is_new {
                 self.write_stall.end();
                 cx.pace.note_wait(cx.now.at - done.since);
+                cx.upload_pace.note_wait(cx.now.at - done.since);
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }

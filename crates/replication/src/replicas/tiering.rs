@@ -5,6 +5,7 @@ use shoal_metadata::{Partition, Request};
 use shoal_tier::{self as tier, Counts, Done, Shortfall};
 
 use super::Replicas;
+use crate::catch_up::pace::Hurry;
 use crate::notice::{Notice, Output};
 use crate::role::Role;
 
@@ -47,9 +48,12 @@ impl Replicas {
 
     pub(super) fn poll_tiering(&mut self, outputs: &mut Vec<Output>) {
         let cx = &mut self.cx;
+        cx.upload_pace.advance(cx.now.at, u64::MAX);
+        cx.tiering.hold_uploads_until(cx.upload_pace.deadline());
         cx.tiering.poll(cx.now, &cx.image, &mut cx.store, |output| match output {
             tier::Output::Job(job) => outputs.push(Output::ObjectStore(job)),
             tier::Output::Ask(request) => outputs.push(Output::Ask(Request::Tiering(request))),
+            tier::Output::Gathered(bytes) => cx.upload_pace.charge(Hurry::Paced, bytes),
             tier::Output::Readable(id) => cx.notices.push_back(Notice::Readable(id)),
         });
         if cx.tiering.awaits_confirmation() && !cx.expiries.is_time_in_question() {

@@ -4,10 +4,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use shoal_bucket::Bucket;
 use shoal_local_cluster::{Locks, Process};
 
@@ -19,11 +21,36 @@ use crate::tiered::cluster_with;
 const FAR: Weather = Weather::Delay(Duration::from_millis(30));
 const TIERED: &str = "--set remote.storage.enable=true";
 const MB: f64 = 1e6;
+/// Of each partition that many consumers replay.
+const RECORDS: usize = 600_000;
+
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let allowed = sched_getaffinity(None).unwrap();
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+});
 
 fn start() -> (S3, Cluster) {
     let s3 = S3::start_in(Path::new("/dev/shm"));
     let cluster = cluster_with(&s3, 3);
     (s3, cluster)
+}
+
+/// Gives the store so many cores of its own, as if it had its own machines. With none, everything shares all cores.
+fn set_apart(s3: &S3, cluster: &Cluster, store_cores: usize) {
+    let (mut own, mut others) = (CpuSet::new(), CpuSet::new());
+    for (at, &core) in CORES.iter().enumerate() {
+        if at < store_cores { own.set(core) } else { others.set(core) }
+    }
+    let brokers = (0..3).map(|broker| cluster.process(broker).id());
+    for process in brokers.chain([s3.process_id(), std::process::id()]) {
+        for thread in fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten() {
+            let is_relay = fs::read_to_string(thread.path().join("comm")).is_ok_and(|it| it == "relay\n");
+            let is_apart = store_cores > 0 && (is_relay || process == s3.process_id());
+            let id = Pid::from_raw(thread.file_name().to_str().unwrap().parse().unwrap());
+            // The thread may have ended.
+            _ = sched_setaffinity(id, if is_apart { &own } else { &others });
+        }
+    }
 }
 
 /// So many records of 1,000 random bytes for each partition, of which the last `local_mb` stay on the disks.
@@ -62,7 +89,7 @@ fn total(cluster: &Cluster, name: &str) -> u64 {
 
 fn replay(cluster: &Cluster, name: &str, arguments: &str) -> Process {
     let words = format!(
-        "-C -q -e -o beginning -f %o\\n -X client.id=replay -X queued.min.messages=10000000 -X queued.max.messages.kbytes=1000000 {arguments}"
+        "-C -q -f %o\\n -X client.id=replay -X queued.min.messages=10000000 -X queued.max.messages.kbytes=1000000 {arguments}"
     );
     cluster.folder.start(name, &mut kcat(cluster, &words))
 }
@@ -74,9 +101,9 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[test]
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
-    /// In each round all is well, the store is away, its backlog is uploaded, and a consumer replays.
-    const SECONDS: [u64; 5] = [0, 10, 70, 76, 86];
-    const ROUNDS: [u64; 3] = [12, 98, 184];
+    /// In each round all is well, the store is away, its backlog is uploaded (in two parts), and a consumer replays.
+    const SECONDS: [u64; 6] = [0, 10, 70, 76, 90, 100];
+    const ROUNDS: [u64; 3] = [12, 112, 212];
     let (s3, cluster) = start();
     fill(&cluster, "old", 12, 120_000, 0);
     s3.set_weather(FAR);
@@ -86,7 +113,7 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
         .iter()
         .flat_map(|at| SECONDS.windows(2).map(move |it| format!(",{}-{}", at + it[0], at + it[1])));
     let words =
-        format!("bench --rate 100000 --warm-up 5 --seconds 270 --during 0-10{}", String::from_iter(parts));
+        format!("bench --rate 100000 --warm-up 5 --seconds 312 --during 0-10{}", String::from_iter(parts));
     let (mut bench, began) = (start_bench(&cluster, &words), Instant::now() + Duration::from_secs(5));
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
     at(10);
@@ -97,16 +124,16 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
         at(round + SECONDS[2]);
         let backlog = total(&cluster, "shoal_not_uploaded_bytes");
         s3.set_weather(FAR);
-        at(round + SECONDS[3]);
+        at(round + SECONDS[4]);
         let (left, downloaded) =
             (total(&cluster, "shoal_not_uploaded_bytes"), total(&cluster, "shoal_downloaded_bytes_total"));
-        let _consumer = replay(&cluster, "replay", "-t old");
-        at(round + SECONDS[4]);
-        let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) / (SECONDS[4] - SECONDS[3]);
+        let _consumer = replay(&cluster, "replay", "-t old -o 0");
+        at(round + SECONDS[5]);
+        let rate = (total(&cluster, "shoal_downloaded_bytes_total") - downloaded) / (SECONDS[5] - SECONDS[4]);
         let [backlog, left, rate] = [backlog, left, rate].map(|bytes| bytes / MB as u64);
         println!("the backlog fell from {backlog} to {left} MB; the replay read {rate} MB/s");
     }
-    println!("not tiered, and then three times: well, away, back, a replay\n{}", bench.succeeds());
+    println!("not tiered, and then three times: well, away, just back, back, a replay\n{}", bench.succeeds());
 }
 
 #[test]
@@ -114,17 +141,27 @@ fn writers_while_the_store_is_away_and_during_a_replay() {
 fn replays_with_30_ms_for_each_request() {
     let (s3, cluster) = start();
     fill(&cluster, "one", 1, 2_000_000, 0);
-    fill(&cluster, "many", 12, 400_000, 0);
+    fill(&cluster, "many", 12, RECORDS, 0);
     s3.set_weather(FAR);
-    (0..3).for_each(|_| time_replays(&s3, &cluster));
+    for _ in 0..3 {
+        time_one_consumer(&cluster);
+        for store_cores in [CORES.len() / 4, 0] {
+            set_apart(&s3, &cluster, store_cores);
+            let [few, many] = [12, 48].map(|consumers| time_consumers(&cluster, consumers));
+            println!(
+                "with {store_cores} cores of its own the store gives {} MB/s; {few}; {many}",
+                time_store(&s3)
+            );
+        }
+    }
 }
 
-fn time_replays(s3: &S3, cluster: &Cluster) {
-    cluster.shell(&format!("cd {} && rm -f one.log many*.log java.log", cluster.folder.join("").display()));
+fn time_one_consumer(cluster: &Cluster) {
+    cluster.shell(&format!("cd {} && rm -f one.log java.log", cluster.folder.join("").display()));
     let expect = |consumer: &mut Process, records| {
         assert!(consumer.succeeds().lines().map(|it| it.parse::<usize>().unwrap()).eq(0..records));
     };
-    let (began, mut consumer) = (Instant::now(), replay(cluster, "one", "-t one"));
+    let (began, mut consumer) = (Instant::now(), replay(cluster, "one", "-t one -o 0 -c 2000000"));
     consumer.await_exit(began + PATIENCE);
     println!("librdkafka, one partition: {} MB/s", mb_a_second(2_000_000, began));
     expect(&mut consumer, 2_000_000);
@@ -138,19 +175,28 @@ fn time_replays(s3: &S3, cluster: &Cluster) {
         "Java, one partition: {} MiB/s",
         report.lines().rfind(|it| it.contains(", 2000000, ")).unwrap().split(", ").nth(8).unwrap()
     );
+}
 
-    let (began, before) = (Instant::now(), total(cluster, "shoal_downloaded_bytes_total"));
+/// They divide twelve partitions among them, and each begins at an offset that it knows.
+fn time_consumers(cluster: &Cluster, count: usize) -> String {
+    cluster.shell(&format!("cd {} && rm -f many*.log", cluster.folder.join("").display()));
+    let (each, before) = (12 * RECORDS / count, total(cluster, "shoal_downloaded_bytes_total"));
+    let (first_of, began) = (|consumer| consumer / 12 * each, Instant::now());
+    let words_of = |it| format!("-t many -p {} -o {} -c {each}", it % 12, first_of(it));
     let mut consumers =
-        Vec::from_iter((0..12).map(|it| replay(cluster, &format!("many{it}"), &format!("-t many -p {it}"))));
+        Vec::from_iter((0..count).map(|it| replay(cluster, &format!("many{it}"), &words_of(it))));
     consumers.iter_mut().for_each(|it| _ = it.await_exit(began + PATIENCE));
-    println!("twelve consumers: {} MB/s", mb_a_second(4_800_000, began));
-    consumers.iter_mut().for_each(|it| expect(it, 400_000));
+    let rate = mb_a_second(12 * RECORDS, began);
+    for (it, consumer) in consumers.iter_mut().enumerate() {
+        let offsets = consumer.succeeds();
+        assert!(offsets.lines().map(|it| it.parse::<usize>().unwrap()).eq(first_of(it)..first_of(it) + each));
+    }
     sleep(Duration::from_secs(1));
-    println!(
-        "read for each byte served: {:.2}",
-        (total(cluster, "shoal_downloaded_bytes_total") - before) as f64 / 4.8e9
-    );
+    let read = (total(cluster, "shoal_downloaded_bytes_total") - before) as f64 / (12_000 * RECORDS) as f64;
+    format!("{count} consumers get {rate}, for which {read:.2} times as much is read")
+}
 
+fn time_store(s3: &S3) -> f64 {
     // Three clients, as the brokers are, each with as many requests under way as a broker may have.
     let buckets = [(); 3].map(|()| Bucket::open_with(S3::URL, s3.variables()).unwrap());
     let objects = buckets[0].list("", "", 100_000).unwrap();
@@ -166,7 +212,7 @@ fn time_replays(s3: &S3, cluster: &Cluster) {
             });
         }
     });
-    println!("the store alone: {} MB/s", mb_a_second((ranges.len() << 21) / 1000, began));
+    mb_a_second((ranges.len() << 21) / 1000, began)
 }
 
 /// A hundredth of the brief's partitions and load, with objects and waits of a hundredth, makes as many uploads a second.

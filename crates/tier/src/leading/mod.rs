@@ -61,7 +61,7 @@ pub struct Clock {
 pub struct Leading {
     pub led: BTreeMap<PartitionId, Led>,
     tenures: u64,
-    uploads: Uploads,
+    pub uploads: Uploads,
     /// Those that need a page of names.
     to_list: BTreeSet<PartitionId>,
     last_listed: Option<PartitionId>,

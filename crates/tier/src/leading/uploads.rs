@@ -1,7 +1,7 @@
 //! Gathers a partition's stable records into objects. Several may be on their way, and they count in their order.
 //!
 //! An object is begun once there is enough for one, or once its first record has waited long enough. It is gathered a
-//! little in each turn, from memory or at the disk's pace.
+//! little in each turn, and no faster than writers can bear.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -49,6 +49,10 @@ pub struct Uploads {
     /// Each with its size.
     under_way: BTreeMap<u64, (PartitionId, u64)>,
     pub go_on_at: Option<Moment>,
+    /// Nothing is gathered before then, for the sake of the broker's writers.
+    pub rests_until: Option<Moment>,
+    /// Since they were last reported.
+    pub bytes_gathered: u64,
 }
 
 struct Gathering {
@@ -131,7 +135,10 @@ impl Uploads {
         store: &mut Store,
         lanes: &mut Lanes,
     ) {
-        self.go_on_at = None;
+        self.go_on_at = self.rests_until.filter(|_| !self.due.is_empty() || !self.gathering.is_empty());
+        if self.go_on_at.is_some() {
+            return;
+        }
         while !self.due.is_empty() && self.has_room(now.at, lanes) {
             let (id, tenure) = self.due.pop_front().expect("it is not empty");
             let Some(led) = led.get(&id).filter(|it| it.tenure == tenure) else { continue };
@@ -147,13 +154,14 @@ impl Uploads {
             });
         }
         for mut gathering in std::mem::take(&mut self.gathering) {
-            let id = gathering.id;
+            let (id, bytes_before) = (gathering.id, gathering.bytes);
             let gathered = match led.get(&id).filter(|it| it.tenure == gathering.tenure) {
                 Some(led) if led.uploads.limits.is_some() && led.after_uploads().end == gathering.base => {
                     gathering.go_on(image, store)
                 }
                 _ => Gathered::Nothing,
             };
+            self.bytes_gathered += gathering.bytes - bytes_before;
             if !matches!(gathered, Gathered::Loading) {
                 self.go_on_at = Some(now.at);
             }

@@ -17,6 +17,11 @@ pub const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 256 <<
 pub const SMALLEST: usize = 2 << 10;
 const LINGER: Duration = Duration::from_secs(10);
 
+/// For all that no reader has passed yet.
+pub fn room_ahead() -> usize {
+    ROOM.get() / 4 * 3
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Listing,

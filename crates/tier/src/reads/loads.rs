@@ -10,7 +10,7 @@ use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, History};
 
 use super::MOST_LOADS;
-use super::cache::{ByOffsets, Cache, Cached, Kind, Object, ROOM};
+use super::cache::{ByOffsets, Cache, Cached, Kind, Object, ROOM, room_ahead};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
@@ -113,7 +113,7 @@ impl Loads {
     pub fn have_room_to_spare(&self, cache: &Cache) -> bool {
         let queued = self.queue.iter().map(Load::bytes);
         self.queue.len() + self.under_way.len() < MOST_LOADS / 4 * 3
-            && cache.wanted_bytes + self.bytes_under_way + queued.sum::<usize>() < ROOM.get() / 4 * 3
+            && cache.wanted_bytes + self.bytes_under_way + queued.sum::<usize>() < room_ahead()
     }
 
     pub fn poll(&mut self, now: Moment, lanes: &mut Lanes) {

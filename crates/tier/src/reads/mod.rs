@@ -1,7 +1,7 @@
 //! Reads of records that only the store has. A reader needs a page of names, an object's index, and then its blocks.
 //!
-//! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by twice what
-//! it has had so far. Its loads have their own memory, and take none from writers or the disk.
+//! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by four times
+//! what it has had so far. Its loads have their own memory, and take none from writers or the disk.
 
 mod cache;
 mod loads;
@@ -15,7 +15,7 @@ use shoal_base::{Batches, Moment, Offset, PartitionId, Recent, earliest, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, Log, Pick, Query, Reader, Span};
 
-use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST};
+use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST, room_ahead};
 pub use self::loads::Finding;
 use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
@@ -25,8 +25,11 @@ use crate::listing::Listing;
 use crate::name::Name;
 
 pub const MOST_LOADS: usize = 64;
-/// Of the cache: the most that is read ahead of one reader, and that one load brings.
-const AHEAD_SHARE: usize = 4;
+const GROWTH: usize = 4;
+/// Readers share the room for reading ahead evenly.
+const FEWEST_SHARES: usize = 3;
+const LOADS_IN_A_WINDOW: usize = 4;
+/// Of the cache: the most that one load brings.
 const LOAD_SHARE: usize = 64;
 const MOST_STEPS_AHEAD: usize = 192;
 const MOST_STREAMS: usize = 8192;
@@ -34,10 +37,6 @@ const STREAM_LINGERS: Duration = Duration::from_secs(10);
 /// A fetch holds its other partitions back for a load, so one that has taken this long is no longer waited for.
 const OVERDUE: Duration = Duration::from_secs(2);
 
-fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |it| it.parse().unwrap()) } // KNOB
-static RAMP: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_RAMP", 2)); // KNOB
-static EIGHTHS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_EIGHTHS", 4)); // KNOB
-static PARTS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_PARTS", 8)); // KNOB
 pub enum Remote {
     /// With the aborted transactions among its batches.
     Found(Span, Arc<AbortedBatches>),
@@ -304,26 +303,27 @@ impl Reads {
         if next >= place.log.start() {
             self.streams.remove(&key);
         }
-        let window = (*RAMP * earlier).min(ROOM.get() / AHEAD_SHARE).min(ROOM.get() / 8 * *EIGHTHS / self.streams.len().max(1));
+        let window = (GROWTH * earlier).min(room_ahead() / self.streams.len().max(FEWEST_SHARES));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
             if ahead >= window || offset >= place.log.start() {
                 break;
             }
-            let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / *PARTS)) {
-                Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
-                Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
-                Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
-                    mark!("tier: a reader is read ahead of");
-                    let (kind, until) = (load.kind(), load.offsets.end);
-                    self.loads.ask(place.now, load);
-                    if kind == Kind::Listing {
-                        return;
+            let (until, bytes) =
+                match self.step(place, offset, None, max_bytes.max(window / LOADS_IN_A_WINDOW)) {
+                    Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
+                    Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
+                    Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
+                        mark!("tier: a reader is read ahead of");
+                        let (kind, until) = (load.kind(), load.offsets.end);
+                        self.loads.ask(place.now, load);
+                        if kind == Kind::Listing {
+                            return;
+                        }
+                        (until, bytes)
                     }
-                    (until, bytes)
-                }
-                _ => return,
-            };
+                    _ => return,
+                };
             (offset, ahead) = (until, ahead + bytes.max(SMALLEST));
         }
         // Otherwise no block could be asked for while the next object's index is on its way.
