@@ -274,6 +274,13 @@ impl DataLoop {
             DataOutput::Reply(client, _) => Some(client),
             _ => None,
         }));
+        self.io_threads.note_replies(
+            now.at,
+            outputs.iter().filter_map(|output| match output {
+                DataOutput::Reply(_, frame) => Some(frame.len()),
+                _ => None,
+            }),
+        );
         if !self.plane.large_answers().is_empty() {
             self.clients.scheduler.charge_for_answers(
                 now.at,

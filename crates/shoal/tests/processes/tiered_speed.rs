@@ -60,7 +60,7 @@ fn fill(cluster: &Cluster, topic: &str, partitions: i32, records: usize, local_m
     let input = cluster.folder.join("input").display().to_string();
     cluster.shell(&format!("head -c {} /dev/urandom | base64 -w 1000 > {input}", 750 * 10_000));
     let write = format!(
-        "for _ in $(seq {}); do cat {input}; done | kcat -P -b $SHOAL_BOOTSTRAP -t {topic}",
+        "for _ in $(seq {}); do cat {input}; done | kcat -P -X enable.idempotence=true -b $SHOAL_BOOTSTRAP -t {topic}",
         records / 10_000
     );
     cluster.shell(&format!("for p in $(seq 0 {}); do {write} -p $p & done; wait", partitions - 1));
@@ -260,7 +260,7 @@ fn replacing_a_broker_when_a_hundred_times_as_much_is_kept() {
 #[ignore = "a measurement"]
 fn starting_and_failing_over_with_120_000_tiered_partitions() {
     const BROKERS: u16 = 12;
-    for set in ["", "remote.storage.enable=true local.retention.ms=1000"] {
+    for set in ["", "remote.storage.enable=true local.retention.ms=1000"].repeat(3) {
         let folder = Folder::new();
         let environment = vec![("SHOAL_OBJECT_STORE", folder.join("objects").into())];
         let objects = format!("find {} -type f | wc -l", folder.join("objects").display());

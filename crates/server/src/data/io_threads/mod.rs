@@ -34,9 +34,16 @@ const PACE_SHARE: u32 = 8;
 /// On two cores the one I/O thread is full long before the data thread is, so that keeps one client in so many.
 const STAYING_ON_TWO_CORES: u64 = 4;
 
+/// A turn that writes so many replies of this size keeps other brokers' questions waiting for milliseconds, and with them
+/// their fetches. The brokers then take turns, and none of them looks busy. So for a while it counts as a crowd.
+const LARGE_REPLIES: usize = 3;
+const LARGE_REPLY: usize = 512 << 10;
+const CROWDED_FOR: Duration = Duration::from_millis(200);
+
 /// The data thread's end.
 pub struct IoThreads {
     demand: Demand,
+    crowded_until: Moment,
     /// Each with this turn's orders.
     threads: Vec<(Mailbox<Orders>, Orders)>,
     /// Those that have yet to be set running.
@@ -50,11 +57,18 @@ impl IoThreads {
     }
 
     pub fn up_to(most: usize) -> Self {
-        Self { demand: Demand::up_to(most), threads: Vec::new(), new: Vec::new(), cpu_nanos: Arc::default() }
+        Self {
+            demand: Demand::up_to(most),
+            crowded_until: Moment::START,
+            threads: Vec::new(),
+            new: Vec::new(),
+            cpu_nanos: Arc::default(),
+        }
     }
 
     /// To be called once a turn.
     pub fn review(&mut self, now: Moment, waiting_clients: usize) {
+        let waiting_clients = if now < self.crowded_until { usize::MAX } else { waiting_clients };
         self.demand.review(now, waiting_clients, || Cpu {
             data_thread: clock::thread_cpu(),
             io_threads: Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed)),
@@ -65,6 +79,13 @@ impl IoThreads {
     /// To be called by a thread that becomes the data thread.
     pub fn take_over(&mut self) {
         self.demand.change_data_thread(clock::thread_cpu());
+    }
+
+    /// With the size of each reply of one turn.
+    pub fn note_replies(&mut self, now: Moment, sizes: impl Iterator<Item = usize>) {
+        if sizes.filter(|&bytes| bytes >= LARGE_REPLY).count() >= LARGE_REPLIES {
+            self.crowded_until = now + CROWDED_FOR;
+        }
     }
 
     #[cfg(test)]
@@ -138,6 +159,19 @@ fn jump_hash(key: u64, places: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_several_large_replies_in_a_turn_bring_a_thread() {
+        let after = |sizes: &[usize]| {
+            let mut threads = IoThreads::up_to(1);
+            for now in (0..20).map(|turn| Moment::START + CROWDED_FOR / 2 * turn) {
+                threads.review(now, 0);
+                threads.note_replies(now, sizes.iter().copied());
+            }
+            threads.demand.threads
+        };
+        assert_eq!((after(&[50 << 20, 100, 100, 100]), after(&[1 << 20; 4])), (0, 1));
+    }
 
     #[test]
     fn a_further_thread_takes_an_even_share_and_no_other_connection_moves() {
