@@ -148,6 +148,10 @@ impl Replicas {
         self.cx.store.producer_usage()
     }
 
+    pub fn partners(&self) -> &[BrokerId] {
+        &self.partners
+    }
+
     pub fn store(&self) -> &Store {
         &self.cx.store
     }
@@ -229,6 +233,18 @@ impl Replicas {
             _ => {}
         }
         self.cx.store.log(id).inspect(|log| log.expect_commit())
+    }
+
+    /// For a loop over thousands of partitions, which would otherwise wait for memory at each. `coming` are those after the present one.
+    fn look_ahead(&self, coming: &[PartitionId]) {
+        const DISTANCE: usize = 2;
+        let Some(&id) = coming.get(DISTANCE) else { return };
+        match self.roles.get(&id) {
+            Some(Role::Leader(leader)) => prefetch_value(&**leader),
+            Some(Role::Follower(follower)) => prefetch_value(&**follower),
+            _ => {}
+        }
+        self.cx.store.log(id).into_iter().for_each(prefetch_value);
     }
 
     fn set_time(&mut self, now: Now) {
