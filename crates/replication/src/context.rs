@@ -90,7 +90,7 @@ impl Context {
             store,
             links: Links::default(),
             pace: Pace::default(),
-            upload_pace: Pace::default(),
+            upload_pace: Pace::for_uploads(),
             now: Now::default(),
             clock: Stopwatch::default(),
             controller: None,

@@ -40,8 +40,22 @@ pub enum Hurry {
     Urgent,
 }
 
+#[derive(Clone, Copy)]
+struct Factors {
+    first_rate: f64,
+    rise: f64,
+    outrun: f64,
+}
+
+impl Default for Factors {
+    fn default() -> Self {
+        Self { first_rate: FIRST_RATE, rise: RISE, outrun: OUTRUN }
+    }
+}
+
 #[derive(Default)]
 pub struct Pace {
+    factors: Factors,
     /// All that has ever been sent to followers that were behind.
     pub sent: u64,
     now: Moment,
@@ -84,6 +98,11 @@ impl Debt {
 }
 
 impl Pace {
+    /// No copy is missing while uploads lag, so their rate settles where only one interval in twenty is too slow.
+    pub fn for_uploads() -> Self {
+        Self { factors: Factors { first_rate: 1.0, rise: 1.02, outrun: 1.25 }, ..Self::default() }
+    }
+
     pub fn note_wait(&mut self, wait: Duration) {
         self.interval.writes += 1;
         self.interval.waited += wait;
@@ -106,9 +125,10 @@ impl Pace {
     }
 
     fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
+        let Factors { first_rate, rise, outrun } = self.factors;
         let seconds = (self.now - began).as_secs_f64();
-        let least = LEAST_RATE.get() as f64 + OUTRUN * missed as f64 / seconds;
-        let (first, used) = (FIRST_RATE * LEAST_RATE.get() as f64, sent as f64 / seconds);
+        let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
+        let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
         let mut suffers = false;
         if let Some(wait) = waited.checked_div(writes) {
@@ -123,7 +143,7 @@ impl Pace {
             // Writers are taken to suffer until the least rate has shown what is usual.
             suffers = sent > 0 && self.usual().is_none_or(|usual| wait > usual.mul_f64(TOLERATED));
             mark!("replication: catching up slows down for live writes", if suffers);
-            rate = if suffers { rate.min(used) * FALL } else { rate * RISE };
+            rate = if suffers { rate.min(used) * FALL } else { rate * rise };
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
         let was_at_least_rate = mem::replace(&mut self.is_at_least_rate, has_writers && rate <= least);
@@ -207,6 +227,13 @@ mod tests {
         let pace = &mut Pace::default();
         run(pace, 6, 0, |_| Some(5));
         assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
+    }
+
+    #[test]
+    fn uploads_begin_slowly_and_stay_below_what_writers_feel() {
+        let (pace, wait_ms) = (&mut Pace::for_uploads(), |rate| Some(if rate > 300 { 9 } else { 5 }));
+        assert!(run(pace, 2, 0, wait_ms) < 30);
+        assert!((200..300).contains(&run(pace, 30, 0, wait_ms)));
     }
 
     #[test]

@@ -102,18 +102,19 @@ fn mb_a_second(records: usize, began: Instant) -> f64 {
 #[ignore = "a measurement"]
 fn writers_while_the_store_is_away_and_during_a_replay() {
     /// In each round all is well, the store is away, its backlog is uploaded (in two parts), and a consumer replays.
-    const SECONDS: [u64; 6] = [0, 10, 70, 76, 90, 100];
-    const ROUNDS: [u64; 3] = [12, 112, 212];
+    const SECONDS: [u64; 6] = [0, 10, 70, 76, 106, 116];
+    const ROUNDS: [u64; 3] = [12, 128, 244];
     let (s3, cluster) = start();
     fill(&cluster, "old", 12, 120_000, 0);
     s3.set_weather(FAR);
+    set_apart(&s3, &cluster, CORES.len() / 4);
     // The load writes 100,000 records of 240 bytes a second.
     cluster.shell("shoal quota set --for-client replay --consume 16000000");
     let parts = ROUNDS
         .iter()
         .flat_map(|at| SECONDS.windows(2).map(move |it| format!(",{}-{}", at + it[0], at + it[1])));
     let words =
-        format!("bench --rate 100000 --warm-up 5 --seconds 312 --during 0-10{}", String::from_iter(parts));
+        format!("bench --rate 100000 --warm-up 5 --seconds 360 --during 0-10{}", String::from_iter(parts));
     let (mut bench, began) = (start_bench(&cluster, &words), Instant::now() + Duration::from_secs(5));
     let at = |second| sleep((began + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
     at(10);
@@ -181,11 +182,20 @@ fn time_one_consumer(cluster: &Cluster) {
 fn time_consumers(cluster: &Cluster, count: usize) -> String {
     cluster.shell(&format!("cd {} && rm -f many*.log", cluster.folder.join("").display()));
     let (each, before) = (12 * RECORDS / count, total(cluster, "shoal_downloaded_bytes_total"));
-    let (first_of, began) = (|consumer| consumer / 12 * each, Instant::now());
+    let first_of = |consumer: usize| consumer / 12 * each;
+    let bytes_from =
+        |first: usize| (first..first + each).map(|it| u64::from(it.max(1).ilog10()) + 2).sum::<u64>();
+    let (printed, began) = (Vec::from_iter((0..count).map(first_of).map(bytes_from)), Instant::now());
     let words_of = |it| format!("-t many -p {} -o {} -c {each}", it % 12, first_of(it));
     let mut consumers =
         Vec::from_iter((0..count).map(|it| replay(cluster, &format!("many{it}"), &words_of(it))));
-    consumers.iter_mut().for_each(|it| _ = it.await_exit(began + PATIENCE));
+    // Now and then kcat takes a second to exit, and only then writes its last 4 KB.
+    for (it, bytes) in printed.into_iter().enumerate() {
+        while fs::metadata(cluster.folder.join(&format!("many{it}.log"))).unwrap().len() + 4096 < bytes {
+            assert!(began.elapsed() < PATIENCE);
+            sleep(Duration::from_millis(5));
+        }
+    }
     let rate = mb_a_second(12 * RECORDS, began);
     for (it, consumer) in consumers.iter_mut().enumerate() {
         let offsets = consumer.succeeds();

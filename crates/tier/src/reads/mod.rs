@@ -1,7 +1,7 @@
 //! Reads of records that only the store has. A reader needs a page of names, an object's index, and then its blocks.
 //!
 //! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by four times
-//! what it has had so far. Its loads have their own memory, and take none from writers or the disk.
+//! what it has had lately. Its loads have their own memory, and take none from writers or the disk.
 
 mod cache;
 mod loads;
@@ -26,6 +26,8 @@ use crate::name::Name;
 
 pub const MOST_LOADS: usize = 64;
 const GROWTH: usize = 4;
+/// What a reader has had fades over this time, so that a slow one sets off no burst of loads.
+const RECENT: Duration = Duration::from_millis(500);
 /// Readers share the room for reading ahead evenly.
 const FEWEST_SHARES: usize = 3;
 const LOADS_IN_A_WINDOW: usize = 4;
@@ -287,11 +289,10 @@ impl Reads {
     ) {
         let (key, next) = ((place.id, reader), span.offsets().end);
         // A fetch that had no room for what it found asks for the same again.
-        let earlier = self
-            .streams
-            .get(&key)
-            .filter(|it| (from..=block_end).contains(&it.next))
-            .map_or(0, |it| it.bytes);
+        let earlier =
+            self.streams.get(&key).filter(|it| (from..=block_end).contains(&it.next)).map_or(0, |it| {
+                (it.bytes as f64 * RECENT.div_duration_f64(RECENT + (place.now - it.used))) as usize
+            });
         if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
             let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>().max(SMALLEST);
             self.streams.insert(key, Stream { next, bytes, used: place.now });

@@ -442,3 +442,22 @@ fn a_trimmed_partition_expires_at_once_however_many_objects_it_has() {
         sim.expect(secs(5), "they are deleted", || sim.objects().is_empty()).await;
     });
 }
+
+#[test]
+fn a_backlog_is_uploaded_slowly_only_beside_writers() {
+    let lowered =
+        [("replication: least rate of catching up", 64 << 10), ("tier: bytes of an object", 1)].into();
+    apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
+        (producer.record_bytes, producer.least_record_bytes) = (10_000, 10_000);
+        while producer.write().await < 199 {}
+        sim.configure_topic("t", &[("remote.log.copy.disable", "false".to_owned())]).await;
+        (producer.record_bytes, producer.least_record_bytes) = (100, 100);
+        while producer.write().await < 299 {
+            sim.sleep(ms(50)).await;
+        }
+        assert!((10..100).contains(&tier_of(sim).end), "{:?}", tier_of(sim));
+        sim.expect(secs(8), "the rest is uploaded", || tier_of(sim).end == 300).await;
+    });
+}
