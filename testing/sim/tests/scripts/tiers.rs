@@ -130,7 +130,8 @@ fn a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know() {
         drop_follower(sim, &partition, C).await;
         let backups = back_up(sim);
         sim.start(C);
-        sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.unwrap();
+        // The request may go to C, which does not listen yet.
+        while sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.is_err() {}
         sim.expect(FAILOVER, "it has moved", || !sim.state_of(&partition).unwrap().is_moving()).await;
         [A, B].into_iter().for_each(|broker| sim.crash(broker));
         write_and_trim(sim, &partition, &mut producer, 10).await;
@@ -448,13 +449,15 @@ fn a_backlog_is_uploaded_slowly_only_beside_writers() {
     let lowered =
         [("replication: least rate of catching up", 64 << 10), ("tier: bytes of an object", 1)].into();
     apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
-        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        let (_, mut producer) = tiered(sim, &[A, B, C]).await;
         sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
         (producer.record_bytes, producer.least_record_bytes) = (10_000, 10_000);
         while producer.write().await < 199 {}
-        sim.configure_topic("t", &[("remote.log.copy.disable", "false".to_owned())]).await;
         (producer.record_bytes, producer.least_record_bytes) = (100, 100);
-        while producer.write().await < 299 {
+        while let offset @ ..299 = producer.write().await {
+            if offset == 220 {
+                sim.configure_topic("t", &[("remote.log.copy.disable", "false".to_owned())]).await;
+            }
             sim.sleep(ms(50)).await;
         }
         assert!((10..100).contains(&tier_of(sim).end), "{:?}", tier_of(sim));
