@@ -446,8 +446,7 @@ fn a_trimmed_partition_expires_at_once_however_many_objects_it_has() {
 
 #[test]
 fn a_backlog_is_uploaded_slowly_only_beside_writers() {
-    let lowered =
-        [("replication: least rate of catching up", 64 << 10), ("tier: bytes of an object", 1)].into();
+    let lowered = [("replication: least rate of catching up", 1), ("tier: bytes of an object", 1)].into();
     apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
         let (_, mut producer) = tiered(sim, &[A, B, C]).await;
         sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
