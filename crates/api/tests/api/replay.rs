@@ -73,14 +73,14 @@ fn a_response_is_as_large_as_its_client_allows() {
 fn responses_that_nobody_takes_share_a_bounded_room() {
     let mut cluster = backlog(60, 10, 100_000);
     let all = fetch(&Vec::from_iter((0..60).map(|index| (index, 0))));
-    let clients = Vec::from_iter((0..20).map(|_| cluster.connect(0)));
+    let clients = Vec::from_iter((0..10).map(|_| cluster.connect(0)));
     let size = |cluster: &mut Cluster, client| {
         cluster.send(client, 17, &all);
         cluster.frame(client).unwrap().len()
     };
     let sizes = Vec::from_iter(clients.iter().map(|&client| size(&mut cluster, client)));
-    assert!(sizes.iter().sum::<usize>() < (128 + 20 * 2) * MIB && sizes[19] > MIB, "{sizes:?}");
+    assert!(sizes.iter().sum::<usize>() < (64 + 10 * 2) * MIB && sizes[9] > MIB, "{sizes:?}");
     // Once they all read on, their shares even out.
     let sizes = Vec::from_iter(clients.repeat(3).into_iter().map(|client| size(&mut cluster, client)));
-    assert!(sizes[40..].iter().all(|size| (2 * MIB..8 * MIB).contains(size)), "{sizes:?}");
+    assert!(sizes[20..].iter().all(|size| (2 * MIB..8 * MIB).contains(size)), "{sizes:?}");
 }
