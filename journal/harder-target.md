@@ -55,9 +55,9 @@ The smallest cluster that answers it has 24 brokers of 4 cores. Twelve of 8 woul
 **The load made a storm of handshakes.** `shoal bench` began a look-up of metadata every 50 ms, each on a new connection while the last was unanswered. With a time-out of 30 s and slow brokers, TLS handshakes took half a core of each
 broker. A look-up now waits a twentieth of the time-out for the one before. We first blamed it for all 150,000 connections beyond the target's. But 24 brokers give every client up to 24, since a reader also keeps one to each leader, and that alone is 110,000.
 
-**The proxy adds to an overload, which is not mended.** 36 proxies ask 4,300 times a second for verdicts. We guessed that each question had a handshake of its own, since checks speak HTTP/1.0. That was wrong: with HTTP/1.1 a proxy opened 72
+**The proxy adds to an overload.** 36 proxies ask 4,300 times a second for verdicts. We guessed that each question had a handshake of its own, since checks speak HTTP/1.0. That was wrong: with HTTP/1.1 a proxy opened 72
 connections in 5 s, against 75, which are only the checks' own to itself. Yet at the tenth a broker's HTTP thread had 17% of its CPU, half of it in the arithmetic of handshakes. We take it that the time-outs of 100 and 200 ms close connections once round trips are that long.
-Checks also failed outright, so that proxies marked a healthy broker down 102 times, 68 of them with clients on it. Longer time-outs would slow every verdict that first goes to a dead broker. We tried no alternative.
+Checks also failed outright, so that proxies marked a healthy broker down 102 times, 68 of them with clients on it. Longer time-outs would slow every verdict that first goes to a dead broker. The cutting has [since been mended](bugs/overloaded-proxy.md), and the handshakes have not.
 
 **Where the cores went at the tenth.** A broker took 1.3 to 1.7 cores, and its data thread under half of one. The tunnel and the virtual machine's own transport took about as much again. The median round trip between the farthest zones rose from 3 to 15 ms.
 A write makes three, and a stock producer of `bulk` or `hot` cannot keep its rate once a write takes about 80 ms. From there its queue only grows, which is why waits jump from tens of milliseconds to tens of seconds with no machine quite full.
@@ -67,6 +67,7 @@ We then kept the 12 brokers' and 12 load machines from which hosts had taken lea
 share's results and the watch on the leaders, so it was run once more. Both are published.
 
 In the second run 136 leaders moved in the row of the stall, and we first put that down to the stall. The events show otherwise: broker 9 was stalled, and broker 3 was demoted, while its host took 52 to 67% of its cores.
+Blaming the host was a second wrong guess: [two short spells had been counted as one long one](bugs/two-spells-demote.md).
 The replay's p99 of 1.1 s was one `bulk` producer, which fell 4 s behind and caught up again. We did not find out whether the replay or a host caused that.
 
 Kafka then had three rows on those machines. Its `bulk` producers got 11,000 of their 16,000 records a second through, with a light producer's median at only 44 ms. We take it that this is because Kafka serves one request of a connection at a time. Larger
@@ -74,10 +75,56 @@ batches would probably mend that, and were not tried, since the target has stock
 
 **Seen and not followed up.** When the first run's writes had ended, balancing took the last reading for load, and moved about 150 copies in the next 80 s.
 
+## On one quiet machine
+
+It has 32 cores, and one disk that all brokers share. Each line is one run of six brokers at `0eb60149`'s code, with rows of 10 or 16 s. No write failed, and the check found nothing. A short beat is `gather.max.us=300`, never stretched.
+
+| Nothing fails | Cores a broker | Median, p99, p99.9, ms | Busiest broker's cores | A sync: median, p99, ms | Most taken by the host |
+|---|--:|--:|--:|--:|--:|
+| 1/80 | 2 | 67, 182, 347 | 61% | 2.6, 14 | 29% |
+| 1/80, a short beat | 2 | 28, 60, 73 | 70% | 1.5, 6.8 | 10% |
+| The same, with data in memory | 2 | 16, 32, 46 | 82% | | 0 |
+| 1/160 | 1 | 21, 36, 51 | 84% | 0.9, 7.8 | 0 |
+| 1/160, a short beat | 1 | 20, 32, 40 | 90% | 0.9, 6.0 | 0 |
+| 1/320, no beat, four times the cores | 2 | 16, 24, 26 | 42% | 1.0, 5.4 | 0 |
+
+So an eightieth is carried, but its calm p99 is already past the bound of a zone's loss. We went on with 1/160. The last line is about the least that this rig can show.
+
+**What a host takes is partly first touches of memory.** In the first line, copying into the page cache was the profile's top entry, and the host took less with each run. Later runs first fill and free the machine's memory.
+That also means that the first two lines cannot tell what the stretched beat costs.
+
+| Followed up | Found | Done |
+|---|---|---|
+| A replay's p99 jumped to 116 and 149 ms, 10 s apart | That is when the rig drops the page cache, which it did on the broker's only core. So did its gauges, which start `nft` each second. | The rig keeps to the load's cores. |
+| After a zone's loss a few of `shoal bench`'s writes waited 2 s, and none of Java's | It bootstrapped at the fixed addresses, where a look-up waits 1.5 s for a dead machine. | It bootstraps as Java does. |
+| An upgrade's p99.9 was 376 ms | Six restarts in 16 s leave no time to hand leaders back, so the last broker led twice its share. A restarted broker also got a hundred handshakes at once, of up to 240 ms. Waits of up to 0.8 s from a stop until the restart were not traced. | Nothing. With 6 s between restarts, at 1/320, it was 79 ms. |
+| A starved broker held its writers for 13 s | [A bug](bugs/demoted-broker-holds-its-clients.md). | Fixed. |
+| A zone's return holds up a fifth to a half of one second's writes | No one thing. Survivors' cores go from 60% to 90%, by reads, transfers and the control thread. Recovery's writes also take every broker's syncs to 20 or 29 ms, since they share the disk. | Nothing. With nine brokers at 3/320, on a shared machine, heavy producers fell 3.9 s behind there. |
+| The profile | It is flat. Sending is a fifth, copies are 7%, and no function of ours has 1.5%. | Nothing. |
+
+**The order and the beat of a turn are not the bottleneck,** which was our main guess. `01312e75` changes them every 2 s in one cluster. Each has three such slots at 1/200, with one core a broker, on a shared machine.
+
+| | Median, ms | The median second's p99 | Brokers' cores used |
+|---|--:|--:|--:|
+| As built | 24.3 | 39 | 2.7 |
+| The beat is never stretched | 24.6 | 40 | 2.8 |
+| A beat of 0.5 ms | 24.3 | 39 | 3.0 |
+| Syncs are always handed over | 23.9 | 37 | 3.0 |
+| That, with 0.5 ms | 21.2 | 35 | 3.7 |
+| That, with no beat; a stall of the machine fell here | 22.0 | 67 | 4.2 |
+| A turn also writes its sockets before its sync | 24.6 | 41 | 2.9 |
+
+Three milliseconds for a third more CPU would change no verdict, so nothing was changed.
+
+## A second question for separate machines
+
+One machine is now clean, and leaves two things open. Six brokers make one machine's silence a sixth of all writes for 3 s, which is over 1% of a minute whatever the brokers do. And their one disk lets each recovery delay every sync.
+Do the bounds hold with 24 brokers that have their own disks? And is the tenth carried, once memory has been touched beforehand and proxies cut nobody off? The cluster is the same as before, for the same reasons.
+
 ## What the bounds leave
 
 A stock producer lingers for 5 ms. Its request crosses zones, which takes up to 3 ms, and so does each of [two rounds](one-round.md). That is 14 ms before any sync or turn of a broker, and the calm bound is 15. So by arithmetic Shoal cannot hold
-that p99 with a stock linger on any machines. We have not measured it with a shorter one: `--change streams.linger_ms=1` would.
+that p99 with a stock linger on any machines. With idle cores, no beat and syncs of 1 ms it was 24 ms, which also rules out the replay's 20. We have not measured it with a shorter one: `--change streams.linger_ms=1` would.
 
 ## The test
 
