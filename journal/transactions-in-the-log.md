@@ -65,5 +65,8 @@ Two committed transactions that went on from the same offset have billed an inpu
 Eleven more were caught within the first 90 seeds, and three by tests of their own. A seed means something only at one commit, and the stale offset is so rare that the twin is named as its catcher.
 No seed has a permit arrive after its transaction's marker, so only a test of the API covers that rule.
 
+The table's first eight rows were planted again at `5a61cb51`, and caught: in its order by seeds 100 and 40, 4, 436, 28 and 16, by the twin, and by seeds 4 and 1,696.
+Without a bug, the 167 of the first 2,000 seeds that have transactions passed. One try was void: a build had been interrupted, linking failed, and the old binary gave the same three failures for each bug.
+
 Fresh seeds found the late offsets that [the coordinator's entry](transactions.md#wrong-guesses) tells of, the two gaps in retention above, and three faults of tiered reads and alarms.
 They also found one fault in the check itself. It read each replica up to an end that it had noted earlier, and took it for a loss when compaction had purged the marker just before that end. In a compacted log it now reads on to the next batch.
