@@ -58,6 +58,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [overlapping-sockets](overlapping-sockets.md): socket threads that nobody waits for, and why turns are short.
 - [sync-in-the-turn](sync-in-the-turn.md): a data thread that makes quick syncs itself, the standby that covers for it, and fetching ahead, which gained nothing alone.
 - [io-threads](io-threads.md): threads that own the sockets of a busy broker, the limits of one machine, and how far the goals were missed.
+- [cost-of-a-calm-broker](cost-of-a-calm-broker.md): I/O threads that never left, a busy thread that waited for its syncs, where the memory went, and every row of capacity.
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
