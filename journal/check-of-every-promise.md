@@ -98,9 +98,20 @@ We also expected false alarms, and sound objects that the tracing of names would
 Two failed our own bound on what is kept. In one a spare object explains that, and of the other we kept no listing. Two more runs lost every copy twice, each time after 70 s of changing leaders, and served every record.
 Machines that are reverted with their memory, and a store that loses several objects beside a deposed leader's, were not tried on real processes.
 
+## The other late designs
+
+| Design | What we did | Result |
+|---|---|---|
+| [Fewer hang-ups](bugs/needless-hang-ups.md) | Twelve stock producers of librdkafka committed offsets in transactions, half of them with a quota that they never reached. Brokers were killed, stopped and paused, alone and all at once. | Before the change none waited over 4 s, in 86 faults. **With it, one with a quota hung for a minute after 3 of 67.** With its mend none did, in 136. No commit was ever lost or read twice. |
+| Compaction's lists of keys | 2.5 million records with 1.1 million uneven keys, in three passes, each with a kill of the leader | Every reading had each key's last value, and in the end nothing else. |
+| Less room for large responses | Records of 33, 40 and 90 MB, from memory and from disk | All were served. |
+| Flushing and sweeping in slices | 8,000 partitions on three brokers, through five blackouts, three stops and a wiped disk | All 91,070 writes were at their offsets, and what had expired went. |
+| Gathering, I/O threads, the allocator, a demoted broker's turns, and the tree after a rack's loss | Only reading, the audits and the storms. None had over six brokers. | Nothing was found. |
+| KafkaJS's refused fetch, and the proxy's agent checks | Only reading, and their authors' cases | Nothing was found. |
+
 ## As a new user
 
-From a fresh clone, in a network of its own, we typed the README, the ten-minute start, and then the commands of the other guides against that locked cluster, Kafka's tools among them. The product did all that they said. The text fell short in three places:
+We installed from a fresh clone. In a network of its own we typed the README, the ten-minute start, and then the commands of the other guides against that locked cluster, Kafka's tools among them. The product did all that they said. The text fell short in three places:
 
 | Found | What came of it |
 |---|---|

@@ -1057,6 +1057,15 @@ An independent check read each change since `34771c17`.
 |---|---|---|
 | The seeds' check of survivors | After a forgotten move, each uploaded record must be read from [its copy in the store](objects-set-aside.md). An object's name used to be enough. | Stricter. It still does not demand that they be served, as it did before it was narrowed. |
 | The model `tiers` | Once a log has lost its history, a missing object also excuses errors at the offsets before it. | **Weaker** by that case, since [such records are now withheld](bugs/forgotten-history-serves-leftovers.md) where they were guessed at. It excuses no wrong record, and a new configuration, with two losses and a missing object, is stricter about those. |
+| The check of deleted objects | A receipt may be deleted, and so may a rival once its copy is there. | As strict. The second excuse holds only in a run that has planted rivals, which no seed does. |
+| No false alarm | "Cannot read" is excused after 9 s of failing or hung reads. | The check was wrong. It is **weaker** than it need be: the excuse lasts for the rest of the run, for any log of that broker, even one that another copy can read. |
+| A leader within 15 s, for blank logs | A log counts as a witness only 15 s after it was last seen blank. | The check was wrong, and gives that election the same 15 s as any other. It would miss a log that wrongly stays blank, as it did before. |
+| The same, for a cut between two copies | A well controller may keep the partition. | The check was wrong. Neither end can take a write, and the excuse asks for just that one cut. |
+| The audit of erasure | Its clock stands still while the store has work that is due. | As strict: the limit is the same, and a real loop does not sleep then either. A store that never finished would now hang the seed, where it had failed it. |
+| `full_disks::so_it_does_if_the_follower_has_taken…` | With new dice it failed, since the follower had stored the write before the disk was filled. Its segment writes are now delayed too. | Its timing was changed after a failure, but the test was wrong: the story needs a write that finds no room. It demands the same. The cause is the author's account. |
+| The rigs' loss of power | One rule cuts all victims off at one moment, where they went one after another. | The same packets are lost. The loss is more abrupt, which may shorten the times that are measured, so compare builds only under one rig. |
+| The harder target's load | `shoal bench` bootstraps at the floating addresses or the proxy, as its Java clients did. | It is what the guide tells users, and no limit changed. It is **easier** than before, so its figures do not compare with the earlier ones. |
+| Three cases and two scripts | They were expected to fail, and must now pass. | Stricter. One script passes by the excuse for alarms above, and the rest by fixes. |
 
 ## What we learnt
 
