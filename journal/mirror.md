@@ -88,7 +88,7 @@ delete the mirror's own rights.
 
 ## Speed
 
-The goal was twice MirrorMaker 2. [The guide](../docs/coming-from-kafka.md#speed) has the table. Against its stock settings the mirror is 6 times as fast, and 19 times with 40 ms. Against a tuned one, timed without its start, the goal is met
+The goal was twice MirrorMaker 2. [The guide](../docs/coming-from-kafka.md#speed) has the table. Against its stock settings the mirror is 7 times as fast, and 2.7 times with one-record batches. With 40 ms, a development build on a busy machine gave 167 MB a second against 9. Against a tuned one, timed without its start, the goal is met
 only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 times with batches of one record.
 
 - Without delay both copiers write three synced copies to the one disk that Kafka is read from, 1.3 GB a second for the mirror. That is probably the limit. It was not profiled.
@@ -106,6 +106,33 @@ Later, with one-record batches:
   Together that took 53 MB a second to 83 over 40 ms, and 114 to 133 without delay. The old and the new did not run in turn, and the brokers had changed too. Larger batches were not timed again.
 - A third to a half of such a run passes before the first record. From there on the mirror gives 205 and 164, and MirrorMaker 193 and 82. Those spans last about a second.
 - On a busy machine each batch costs each broker's data thread 2.4 µs, and no function has a tenth of that. To halve it, a run of batches would have to pass through the WAL and the links as one. That was not built.
+
+### A larger backlog of tiny batches
+
+We guessed that the short runs had mostly timed the mirror's start. With 3 million one-record batches (943 MB), on a shared machine, it gave 166 MB a second and the tuned MirrorMaker 169, in one run each. So the two are about level.
+Each broker's data thread was busy for 3.2 of the 5.7 s, or 1.07 µs a batch. Twice MirrorMaker's rate would leave it 2.8 s in all. A small batch is also written twice by each of three brokers, which makes 1 GB a second on the one disk.
+
+| Share of the data thread | |
+|--:|---|
+| 7% | Searching a producer's thousands of uncommitted batches |
+| 7% | Flushing tails to segments |
+| 4% | Copying batches into links' frames |
+| 4% | Copying buffers as they grow |
+| 2% | Fingerprints of evicted batches, most of which are dropped at once |
+
+Most of that waits for memory, so we guessed next that less in flight would keep it in the cache (`7d63bbdb`, reverted). It did not. Each row is one run.
+
+| In flight | A request | MB a second | Data thread, s |
+|---|---|--:|--:|
+| As before | 1 MB | 159 | 3.4 |
+| As before | 256 KB | 156 | 3.8 |
+| 24 MB | 1 MB | 140 | 3.3 |
+| 12 MB | 256 KB | 122 | 3.7 |
+| 8 MB | 64 KB | 124 | 3.2 |
+| 8 MB | 1 MB | 103 | 4.0 |
+
+`b7c57351` skips the search, the growth and the needless fingerprints. In the brokers' whole profile the search's function fell from 4.6 to 2.6%. The three were not timed apart, and together they are within the noise:
+184, 231 and 241 MB a second against 184, 257 and 201, in turn and with the folders in memory. Twice a tuned MirrorMaker still needs runs of batches that pass through the WAL and the links as one, and so a new format.
 
 ## A false difference in a busy compacted topic
 
