@@ -166,7 +166,9 @@ Four seeds at `685f3be7` lost the last write of a partition that a restored clus
 **Marks.** That of a forced leader which serves its log alone was reached by 2 of 5,000 seeds, and by none of CI's. It has a story of its own now. More lingering faults and other weights raised the rest.
 At `e89a9c4e` the two rarest marks come to about 16 in 2,000 seeds, and all others to 20 or more.
 
-**Speed.** The profile is flat, but for about 11% in the allocator, so the simulator now uses the brokers'. The machine was too busy to measure the gain. A profile-guided build was begun and not finished.
+**Speed.** The profile is flat, but for about 11% in the allocator, so the simulator now uses the brokers'. The machine was too busy to measure the gain. A later build took a third off: 60 seeds took 41 s of processor time for 61, side by side on a busy machine, with the same tally.
+It had a profile of 120 other seeds (`-Cprofile-generate`, then `-Cprofile-use`), `-Ctarget-cpu=native`, thin LTO and no incremental compilation, and kept every assertion. What each gave alone was not measured.
+Its two builds cost 34 core-minutes, so it pays from about 6,000 seeds on, and CI does without it.
 
 ## With transactions, tiers and the mirror
 
