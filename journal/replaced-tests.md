@@ -1049,6 +1049,8 @@ Each has a script that failed before the change. [rare-seeds-stall](bugs/rare-se
 | A leader within 15 s | A log that was seen without a stamp is no witness for 15 s. | Blank logs wait by design, and the check charged that wait to the next election. |
 | The same | A well controller that is cut only from the other of two copies may keep the partition. | The check had picked the live end of the cut by its id. |
 
+`tiers::a_trimmed_log_speaks_for_the_uploads…` sent its move to any broker, and so one time in eight to one that it had started in that instant, which did not listen yet. It now names one. All that it demands is the same.
+
 ## The completion of release 0.3.0
 
 An independent check read each change since `34771c17`.

@@ -130,7 +130,7 @@ fn a_trimmed_log_speaks_for_the_uploads_that_old_metadata_does_not_know() {
         drop_follower(sim, &partition, C).await;
         let backups = back_up(sim);
         sim.start(C);
-        sim.reassign(&partition, Some(&[C, BrokerId(4)])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[C, BrokerId(4)])).await.unwrap();
         sim.expect(FAILOVER, "it has moved", || !sim.state_of(&partition).unwrap().is_moving()).await;
         [A, B].into_iter().for_each(|broker| sim.crash(broker));
         write_and_trim(sim, &partition, &mut producer, 10).await;
