@@ -24,6 +24,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [read-path](read-path.md): a fetch loads only what it will serve.
 - [sparing-writers](sparing-writers.md): writers feel the depth of old data at the device, and hardly its rate.
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
+- [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
 - [follower-reads](follower-reads.md): consumers read in their own rack.

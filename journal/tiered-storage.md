@@ -72,7 +72,7 @@ Eleven planted bugs were each seen to be caught. Three marks that few seeds reac
 
 ### The second attempt
 
-Two of the three misses remain. The quiet machine gave one measurement, at `ada81a9d` after all changes, so what each gained by itself there is not known.
+Two of the three misses remained, for [a third](tiered-speed.md). The quiet machine gave one measurement, at `ada81a9d` after all changes, so what each gained by itself there is not known.
 
 | Miss | What was tried | What came of it |
 |---|---|---|

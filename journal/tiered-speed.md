@@ -1,0 +1,47 @@
+# Many readers of a store, and writers beside its backlog
+
+**The problem.** [Two attempts](tiered-storage.md#speed) had left two misses without a cause. Twelve consumers got 33 to 45% of the store's rate, and uploading a minute's backlog tripled writers' p99.
+
+## Readers
+
+**The roofline.** A replay of 4.8 GB cost these seconds of a core: 10 in versitygw, 7 in the relay that adds the delay, 4 in kcat, and 7.5 in the brokers. The bare clients take about 4 in place of the last two.
+So where all share one machine and fill it, consumers can get about three quarters of the bare rate. The measurement now also gives the store eight cores of its own, as a real one has its own machines.
+
+These figures are from a busy machine, with two runs each.
+
+| Finding | Change | What it gained by itself |
+|---|---|---|
+| With the store nearly idle, consumers that shared blocks still got only 2.1 GB/s. A fetch of 1 MB took 4 ms with 12 of them and 12 ms with 48, and no data thread was over half busy. Each fetch waits for [the barrier](read-barrier.md), and the broker that must answer is writing its own replies. | Three large replies in one turn bring an I/O thread. | 12 consumers: 2,549 and 2,944 MB/s, for 2,121 and 2,147. With 48: 1,308 and 4,095, for 2,170 and 2,285. The machine ran out of memory during the slow one. |
+| A body comes in small pieces, and each woke a second thread. | It is gathered beside its connection. | 3.2 s of a core for 4.5. The rate stayed within the noise. |
+| A reader that had left kept its share and its blocks for 10 s. | Both end with its connection. | Not timed alone. |
+| Readers shared half of the cache, and grew into it slowly. | They share three quarters, and grow by four times what they have had. | Nothing beyond the noise, even with eight times. |
+| kcat waits 0.5 s in about half of its starts at `beginning`, in a run of 2 s. | The measurement names the offset. | It is no gain of the brokers. |
+
+We first blamed the window, then the size of a fetch. Fetches of 8 MB gave 1,598 MB/s for 1,584.
+
+## Writers
+
+- **It is not the trimming.** Beside the removal of 1,500 files of 400 KB in a second, the p99 of syncs was 6 to 7 ms, and 5 to 12 without.
+- **It is not only the disk.** With all data in memory, the p99 of the first three seconds of uploading was 45, 81 and 52 ms, for about 30. The data threads went from 1.3 to 1.7 cores, and the store took more than the brokers added.
+
+So uploads now obey [the pace of catching up](sparing-writers.md), in a copy of their own. With one for both, a rebuild would starve them until a disk was full.
+
+## On a quiet machine, at `3659c709`
+
+That build has the changes above, and gives uploads the very factors of catching up. Three rounds each:
+
+| | Store alone, MB/s | 12 consumers | 48 consumers |
+|---|---|---|---|
+| The store has 8 cores | 2,938, 3,163, 2,923 | 2,650, 2,331, 2,215 | 2,026, 1,949, 1,772 |
+| All share 32 | 5,041, 4,993, 4,862 | 1,916, 2,831, 2,551 | 2,319, 2,074, 1,881 |
+
+| Writers' p99 in ms; 15 before tiering | Well | Store away | First 6 s back | Next 14 s | Replay |
+|---|---|---|---|---|---|
+| All share 32 cores | 16, 16, 16 | 24, 15, 14 | 80, 32, 42 | 20, 21, 44 | 24, 26, 67 |
+
+The host took 131 s of processor time away during the writers' run. Replacing a broker with 8 GB kept did not end within the 90 s that we gave it with its filling, while the host took 157 s. Four more changes followed:
+
+- That pace settles where two intervals in five are too slow, and a p99 sees one in a hundred. Uploads now begin at their least rate and rise by 2% an interval, not 25%. The least is 16 MiB a second and 1.25 times what is written, not twice.
+- A consumer that its quota held to 48 MB/s made the brokers read 111, since it was read ahead of by all that it had ever had. That now fades within half a second.
+- The writers' measurement gives the store its own cores too.
+- Consumers are timed until their last 4 KB of output. On the busy machine some had exited a second after the others, although no fetch had taken over 0.6 s.
