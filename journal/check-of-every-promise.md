@@ -109,6 +109,12 @@ Machines that are reverted with their memory, and a store that loses several obj
 | Gathering, I/O threads, the allocator, a demoted broker's turns, and the tree after a rack's loss | Only reading, the audits and the storms. None had over six brokers. | Nothing was found. |
 | KafkaJS's refused fetch, and the proxy's agent checks | Only reading, and their authors' cases | Nothing was found. |
 
+## A storm lost a setting
+
+In storm 720002 a confirmed `retention.ms` was gone after the drill `take_over`. That drill keeps the rack with most voters, stops one of them, and changes a setting. It then loses the other racks, and demands the setting of the two survivors.
+The operator had drained broker 4 a moment before. The drill still counted it as a voter, and the logs show that it lost its vote 3 s before the setting. Only voters keep the metadata on disk.
+So only lost voters held that decision, which P72 gives up, and the alarm said so. The drill was wrong.
+
 ## As a new user
 
 We installed from a fresh clone. In a network of its own we typed the README, the ten-minute start, and then the commands of the other guides against that locked cluster, Kafka's tools among them. The product did all that they said. The text fell short in three places:

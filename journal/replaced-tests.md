@@ -1066,6 +1066,9 @@ An independent check read each change since `34771c17`.
 | The rigs' loss of power | One rule cuts all victims off at one moment, where they went one after another. | The same packets are lost. The loss is more abrupt, which may shorten the times that are measured, so compare builds only under one rig. |
 | The harder target's load | `shoal bench` bootstraps at the floating addresses or the proxy, as its Java clients did. | It is what the guide tells users, and no limit changed. It is **easier** than before, so its figures do not compare with the earlier ones. |
 | Three cases and two scripts | They were expected to fail, and must now pass. | Stricter. One script passes by the excuse for alarms above, and the rest by fixes. |
+| `replay::responses_that_nobody_takes_share_a_bounded_room` | It failed when that room was halved. Its bound and its consumers are halved too. | As strict for the new size. Twenty consumers no longer get over 2 MiB each, and the guide has the new figure. |
+| `tiers::a_trimmed_log_speaks…` | Its reassignment goes to a broker that is known to listen. | As strict. Only its set-up changed. |
+| The storm's drill `take_over` | [It chose its survivors by voters that a drain was changing](check-of-every-promise.md#a-storm-lost-a-setting). It now asks for them after its pause. | Changed by the independent check. The faults and the demand are the same. |
 
 ## What we learnt
 

@@ -241,12 +241,14 @@ class Drills:
     def take_over(self):
         """Two racks are lost for good. The voter that takes over has missed the last decisions, but no write."""
         with self.operator.busy:
-            assert until(60, self.operator.well) and (voters := until(10, lambda: self.operator.status(1)["voters"])), "it is not healthy"
-            survivors = max(self.racks(), key=lambda rack: len(set(rack) & set(voters)))
-            heir, *others = sorted(survivors, key=lambda broker: broker not in voters)
-            lost = [broker for broker in self.brokers if broker not in survivors]
+            assert until(60, self.operator.well), "it is not healthy"
             with self.clients_held():
                 assert until(60, lambda: in_sync(self.cluster.controller())), "not every copy is in sync"
+                # Only now, since the operator's last act may be a drain that changes them.
+                assert (voters := until(10, lambda: self.operator.status(1)["voters"])), "status names no voters"
+                survivors = max(self.racks(), key=lambda rack: len(set(rack) & set(voters)))
+                heir, *others = sorted(survivors, key=lambda broker: broker not in voters)
+                lost = [broker for broker in self.brokers if broker not in survivors]
                 self.cluster.stop(heir)
                 for broker in lost[:2]:  # Each registers anew, and then gives out producers' ids that the heir knows nothing of.
                     self.cluster.stop(broker), self.cluster.start(broker), until(10, lambda: producer_id(broker))
