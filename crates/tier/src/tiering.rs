@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
-use shoal_storage::{Lsn, Pick, Query, Store};
+use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
 use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
@@ -25,6 +25,8 @@ pub enum Output {
     Ask(TierRequest),
     /// A read of this partition may now give a different answer.
     Readable(PartitionId),
+    /// So many bytes have been read for uploads.
+    Gathered(usize),
 }
 
 /// Since the broker started.
@@ -152,6 +154,11 @@ impl Tiering {
             .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
     }
 
+    /// For a client that has gone.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        self.reads.forget_reader(reader);
+    }
+
     pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
         let lane = self.lanes.finish(now.at, number, outcome.as_ref().err());
         self.is_stirred |= lane != Lane::Reads || outcome.is_err() || self.trouble.is_some();
@@ -174,6 +181,10 @@ impl Tiering {
     /// The settings in the image were in force at this time.
     pub fn confirm(&mut self, now: Now, store: &Store, confirmed: ClusterTime) {
         self.leading.confirm(confirmed, store.timekeeper().time(now), store);
+    }
+
+    pub fn hold_uploads_until(&mut self, until: Option<Moment>) {
+        self.leading.uploads.rests_until = until;
     }
 
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, mut output: impl FnMut(Output)) {
@@ -212,6 +223,9 @@ impl Tiering {
                 self.ask_at = Some(now.at + ASK_AGAIN);
                 output(Output::Ask(request));
             }
+        }
+        if let bytes @ 1.. = mem::take(&mut self.leading.uploads.bytes_gathered) {
+            output(Output::Gathered(bytes as usize));
         }
         self.lanes.jobs.drain(..).map(Output::Job).for_each(&mut output);
         self.reads.loads.woken.drain(..).map(Output::Readable).for_each(output);

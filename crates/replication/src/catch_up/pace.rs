@@ -1,4 +1,4 @@
-//! How fast this broker sends old data: as fast as it can, until its own writers suffer.
+//! How fast this broker sends old data, to followers or to the object store: as fast as it can, until its own writers suffer.
 //!
 //! It notes the mean wait of the writes in each tenth of a second. The longest would vary by more than the harm that is sought.
 //! An interval that is well above the usual one lowers the rate, and any other raises it. What is usual is learnt whenever
@@ -40,8 +40,22 @@ pub enum Hurry {
     Urgent,
 }
 
+#[derive(Clone, Copy)]
+struct Factors {
+    first_rate: f64,
+    rise: f64,
+    outrun: f64,
+}
+
+impl Default for Factors {
+    fn default() -> Self {
+        Self { first_rate: FIRST_RATE, rise: RISE, outrun: OUTRUN }
+    }
+}
+
 #[derive(Default)]
 pub struct Pace {
+    factors: Factors,
     /// All that has ever been sent to followers that were behind.
     pub sent: u64,
     now: Moment,
@@ -84,17 +98,22 @@ impl Debt {
 }
 
 impl Pace {
+    /// No copy is missing while uploads lag, so their rate settles where only one interval in twenty is too slow.
+    pub fn for_uploads() -> Self {
+        Self { factors: Factors { first_rate: 1.0, rise: 1.02, outrun: 1.25 }, ..Self::default() }
+    }
+
     pub fn note_wait(&mut self, wait: Duration) {
         self.interval.writes += 1;
         self.interval.waited += wait;
     }
 
-    /// A follower has fallen so much further behind.
+    /// A follower, or the object store, has fallen so much further behind.
     pub fn note_missed(&mut self, bytes: usize) {
         self.interval.missed += bytes;
     }
 
-    pub(super) fn advance(&mut self, now: Moment, throttle: u64) {
+    pub fn advance(&mut self, now: Moment, throttle: u64) {
         let passed = now - mem::replace(&mut self.now, now);
         self.throttled.per_second = Some(throttle.max(1) as f64);
         self.throttled.pay(passed);
@@ -106,9 +125,10 @@ impl Pace {
     }
 
     fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
+        let Factors { first_rate, rise, outrun } = self.factors;
         let seconds = (self.now - began).as_secs_f64();
-        let least = LEAST_RATE.get() as f64 + OUTRUN * missed as f64 / seconds;
-        let (first, used) = (FIRST_RATE * LEAST_RATE.get() as f64, sent as f64 / seconds);
+        let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
+        let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
         let mut suffers = false;
         if let Some(wait) = waited.checked_div(writes) {
@@ -123,7 +143,7 @@ impl Pace {
             // Writers are taken to suffer until the least rate has shown what is usual.
             suffers = sent > 0 && self.usual().is_none_or(|usual| wait > usual.mul_f64(TOLERATED));
             mark!("replication: catching up slows down for live writes", if suffers);
-            rate = if suffers { rate.min(used) * FALL } else { rate * RISE };
+            rate = if suffers { rate.min(used) * FALL } else { rate * rise };
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
         let was_at_least_rate = mem::replace(&mut self.is_at_least_rate, has_writers && rate <= least);
@@ -154,7 +174,7 @@ impl Pace {
         self.paced.per_second.into_iter().chain(throttle).fold(f64::INFINITY, f64::min) as usize
     }
 
-    pub(super) fn charge(&mut self, hurry: Hurry, bytes: usize) {
+    pub fn charge(&mut self, hurry: Hurry, bytes: usize) {
         self.sent += bytes as u64;
         if hurry <= Hurry::Paced {
             self.interval.sent += bytes;
@@ -166,7 +186,7 @@ impl Pace {
         }
     }
 
-    pub(super) fn deadline(&self) -> Option<Moment> {
+    pub fn deadline(&self) -> Option<Moment> {
         self.paced.wait().or(self.throttled.wait()).map(|wait| self.now + wait)
     }
 }
@@ -207,6 +227,13 @@ mod tests {
         let pace = &mut Pace::default();
         run(pace, 6, 0, |_| Some(5));
         assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
+    }
+
+    #[test]
+    fn uploads_begin_slowly_and_stay_below_what_writers_feel() {
+        let (pace, wait_ms) = (&mut Pace::for_uploads(), |rate| Some(if rate > 300 { 9 } else { 5 }));
+        assert!(run(pace, 2, 0, wait_ms) < 30);
+        assert!((200..300).contains(&run(pace, 30, 0, wait_ms)));
     }
 
     #[test]
