@@ -26,6 +26,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
+- [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
+- [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.

@@ -16,5 +16,15 @@ a dozen slow paths, most of which show only when a round trip costs something or
 **A wrong guess.** The large records that close the last segment first shared one key. Both systems rightly compacted them, and the check called that a gap,
 in Java and in librdkafka. So the check has been seen to fail.
 
+**Since then.** A cluster for each row made the table take hours, so it was never run whole. Related rows now share a cluster, its old data and its warm clients, and each has three runs. These faults of the rig came to light:
+
+| Fault | Now |
+|---|---|
+| librdkafka rests for a second when its queue is full. That had given Kafka 151 MB a second, where it serves 1,100. | Consumers' rests and long polls are short, for both systems. |
+| Live writers shared cores with the consumers, and were only Java's. | They have their own, and one is librdkafka's. |
+| The switch gave its packets' memory back to the kernel: 1.0 to 1.2 CPU seconds a GB. | 0.75 |
+| A first batch that came too early for Kafka's new leader probably made a write expire. | The rig first asks each leader for its end. |
+| With BBR, this machine's default, a row had to wait out the old round trip after each change. | Routes between brokers use CUBIC, as Linux usually does. |
+
 **Limits.** librdkafka is driven from Python, which bounds a consumer at some hundred MB a second. Kafka's processor time includes its compilers.
 TCP's buffers are the kernel's stock ones, which bound one connection at about 100 MB a second over 40 ms.

@@ -48,6 +48,19 @@ Markers of transactions replace nothing and are not replaced. Aborted batches wi
 - Each stage began with a job of its own, so a tiny log took six jobs where it had taken two. A script with a disk of 700 ms a job then saw its broker demoted. A job now goes on through the stages until its slice is spent.
 - Hashing was expected to be the cost. Cache misses in the maps were twice that.
 
+## Half of Kafka's time
+
+A million keys took 0.6 of Kafka's time. In a profile of all three brokers, look-ups in the 647 maps were 19%, BLAKE3 19%, reading 15% and writing 7%. For a third of the pass its thread waited for the disk.
+
+| Step, in turn on a busy machine | Before | After |
+|---|--:|--:|
+| A bucket is a list, and is freed of repeats only when full, in one map that stays in the cache: seconds of processor | 1.36, 2.17, 1.29 | 1.35, 1.00, 1.06 |
+| The device reads three slices ahead, while no writer would wait behind them: seconds | 1.34, 1.69, 1.53 | 0.92, 1.22, 1.08 |
+
+The scratch file was the one write of old data that took no [turns](sparing-writers.md). It now does, which was not timed alone. We left BLAKE3, for the reason above, and the waits for writes, since a pile of them would meet the next writer.
+
+Up to a second of the earlier figures was the wait for the next sweep, where Kafka's timer had been shortened to 100 ms. The row now times both from their first read. That is no gain of the broker's.
+
 ## A leader that owes a pass
 
 Its readers waited for the whole pass, 19 s with 3 million keys. Serving them through a filter would need the tombstones first, and so a reading of all that is new: half the wait, for a second way to read.

@@ -1,5 +1,7 @@
 # Writers feel the depth of old data at the device, and hardly its rate
 
+[Syncs first](syncs-first.md) has since timed the depth that follows the syncs, and replaced it.
+
 **The problem.** During a replay or a rebuild, live writers' p99 was to stay within 1.5 times its usual value. On a quiet 32-core machine, `82a51f1c` gave 2.6 and 4.1 times for a cold replay (Java, librdkafka),
 3.1 for a rebuild across zones at only 183 MB a second, and 1.8 for a drain. Those are single runs. Three brokers share one disk in all figures here.
 
@@ -83,7 +85,7 @@ So only the page cache is worth removing.
 
 ## Every row
 
-[Reading](../docs/reading.md#speed) and [catching up](../docs/catching-up.md#measured) have the figures. Each row ran at one size.
+Each row ran at one size then. [The whole table](backlog-table.md) has replaced those figures.
 
 | Build | Machine | Rows |
 |---|---|---|
