@@ -232,7 +232,10 @@ impl Follower {
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
         cx.store.commit(id, high_watermark);
-        cx.store.append(cx.now, id, batch);
+        match batch.header().end_offset() <= high_watermark {
+            true => cx.store.append_old(cx.now, id, batch),
+            false => cx.store.append(cx.now, id, batch),
+        }
         self.commit(cx, high_watermark);
         Ok(())
     }

@@ -35,6 +35,7 @@ struct State {
     most_files: Option<usize>,
     calls: u64,
     bytes_read: u64,
+    syncs_for_writers: u64,
     failing_calls: Range<u64>,
     /// The operating system's number for the error of those calls.
     error_number: Option<i32>,
@@ -130,6 +131,10 @@ impl MemoryDisk {
 
     pub fn bytes_read(&self) -> u64 {
         self.state().bytes_read
+    }
+
+    pub fn syncs_for_writers(&self) -> u64 {
+        self.state().syncs_for_writers
     }
 
     pub fn stop_failing_reads(&self) {
@@ -316,6 +321,11 @@ impl Disk for MemoryDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.call()?.free_bytes())
+    }
+
+    fn for_writers(&self, _bytes: usize, sync: &mut dyn FnMut()) {
+        self.state().syncs_for_writers += 1;
+        sync();
     }
 
     fn memo(&self) -> Vec<u8> {

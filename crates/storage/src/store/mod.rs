@@ -175,6 +175,12 @@ impl Store {
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
     /// Unless it is copied, it stays in memory for a while, and should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
+        self.wal.note_writer();
+        self.append_old(now, id, batch);
+    }
+
+    /// For a batch that is committed already, and so is no reason for other old data to take turns at the disk.
+    pub fn append_old(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let log = &self.logs[&id];
         let (committed, arrived) = (log.committed(), log.arrival_of(&batch, self.timekeeper.time(now)));
         self.record(id, Change::Append { batch: Stored(batch), arrived, committed });

@@ -204,6 +204,11 @@ impl Wal {
         }
     }
 
+    /// A writer may be waiting for the next change.
+    pub fn note_writer(&mut self) {
+        self.gathering.is_awaited = true;
+    }
+
     pub fn demand_commit_record(&mut self) {
         self.needs_commit_record = true;
     }

@@ -28,6 +28,8 @@ pub(super) struct Payload {
     pub large_bytes: usize,
     entries: usize,
     pub has_records: bool,
+    /// Whether a writer may be waiting for any of them.
+    pub is_awaited: bool,
     pub has_commit: bool,
 }
 

@@ -41,7 +41,7 @@ impl Write {
     }
 
     pub fn run(&mut self, disk: &dyn Disk) {
-        match self.frame.payload.has_records {
+        match self.frame.payload.is_awaited {
             true => disk.for_writers(self.frame.size as usize, &mut || self.store(disk)),
             false => self.store(disk),
         }

@@ -155,3 +155,21 @@ fn a_transfer_writes_nothing_to_a_disk_that_has_filled_since_it_was_measured() {
     rig.settle();
     assert_eq!((rig.store.received_until(P), rig.segment_files()), (None, files));
 }
+
+#[test]
+fn catching_up_is_no_reason_for_old_data_to_take_turns() {
+    let (batches, ranges, mut rig) = begun();
+    let before = rig.disk.syncs_for_writers();
+    let of_first_segment = 1 + ranges.iter().position(|range| range.ends_segment).unwrap();
+    ranges.into_iter().take(of_first_segment).for_each(|range| rig.store.receive(P, range, 0));
+    rig.wait(5);
+    let end = rig.store.adopt_segments(P).unwrap() as usize;
+    rig.store.stop_receiving(P);
+    rig.store.append_old(rig.now, P, batches[end].clone());
+    rig.settle();
+    assert_eq!(rig.disk.syncs_for_writers(), before);
+
+    rig.store.append(rig.now, P, batches[end + 1].clone());
+    rig.settle();
+    assert_eq!(rig.disk.syncs_for_writers(), before + 1);
+}
