@@ -66,7 +66,7 @@ public final class Client {
             }
             case "await_leaders" -> {
                 try (var consumer = new KafkaConsumer<>(settings(call), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-                    consumer.endOffsets(partitions(call));
+                    consumer.endOffsets(partitions(call), Duration.ofMinutes(5));
                 }
             }
             case "delete" -> admin().deleteTopics(call.get("topics").valueStream().map(JsonNode::asText).toList()).all().get();
