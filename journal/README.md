@@ -71,6 +71,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
+- [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
 - [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
