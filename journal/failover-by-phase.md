@@ -70,7 +70,7 @@ Two more findings:
 - A sixth of the background thread's CPU went on finding the coldest of 2,048 open files, for each file that it opened. They are now kept in order.
 - **The load's own collector stopped it for 20 to 93 ms, once or twice a second.** `dense` now uses the collector without pauses, as `herd` does. So its figures cannot be set beside the earlier ones as the brokers' gain.
 
-The median second's p99 went from about 95 to 33 ms, but the second run also had that collector, and its data in memory. Taking the new roles is bound by cache misses, and fetching ahead showed no gain in that noise: 55 ms before, and 67 after.
+The median second's p99 went from about 95 to 35 ms, but the second run also had that collector, and its data in memory. Taking the new roles is bound by cache misses, and fetching ahead showed no gain in that noise: 55 ms before, and 67 after.
 The loss itself holds about 0.7% of a minute's writes for over 60 ms, which leaves 0.2 s for all else.
 
 ## Why a Java producer waits twice as long as the fence
