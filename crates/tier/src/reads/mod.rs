@@ -1,7 +1,7 @@
 //! Reads of records that only the store has. A reader needs a page of names, an object's index, and then its blocks.
 //!
-//! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by twice what
-//! it has had so far. Its loads have their own memory, and take none from writers or the disk.
+//! Each takes a request, and so tens of milliseconds. A reader that keeps going is therefore read ahead of, by four times
+//! what it has had lately. Its loads have their own memory, and take none from writers or the disk.
 
 mod cache;
 mod loads;
@@ -15,7 +15,7 @@ use shoal_base::{Batches, Moment, Offset, PartitionId, Recent, earliest, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, Log, Pick, Query, Reader, Span};
 
-use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST};
+use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST, room_ahead};
 pub use self::loads::Finding;
 use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
@@ -25,8 +25,13 @@ use crate::listing::Listing;
 use crate::name::Name;
 
 pub const MOST_LOADS: usize = 64;
-/// Of the cache: the most that is read ahead of one reader, and that one load brings.
-const AHEAD_SHARE: usize = 4;
+const GROWTH: usize = 4;
+/// What a reader has had fades over this time, so that a slow one sets off no burst of loads.
+const RECENT: Duration = Duration::from_millis(500);
+/// Readers share the room for reading ahead evenly.
+const FEWEST_SHARES: usize = 3;
+const LOADS_IN_A_WINDOW: usize = 4;
+/// Of the cache: the most that one load brings.
 const LOAD_SHARE: usize = 64;
 const MOST_STEPS_AHEAD: usize = 192;
 const MOST_STREAMS: usize = 8192;
@@ -284,11 +289,10 @@ impl Reads {
     ) {
         let (key, next) = ((place.id, reader), span.offsets().end);
         // A fetch that had no room for what it found asks for the same again.
-        let earlier = self
-            .streams
-            .get(&key)
-            .filter(|it| (from..=block_end).contains(&it.next))
-            .map_or(0, |it| it.bytes);
+        let earlier =
+            self.streams.get(&key).filter(|it| (from..=block_end).contains(&it.next)).map_or(0, |it| {
+                (it.bytes as f64 * RECENT.div_duration_f64(RECENT + (place.now - it.used))) as usize
+            });
         if self.streams.len() < MOST_STREAMS || self.streams.contains_key(&key) {
             let bytes = earlier + span.pieces.iter().map(|it| it.len()).sum::<usize>().max(SMALLEST);
             self.streams.insert(key, Stream { next, bytes, used: place.now });
@@ -300,26 +304,27 @@ impl Reads {
         if next >= place.log.start() {
             self.streams.remove(&key);
         }
-        let window = (2 * earlier).min(ROOM.get() / AHEAD_SHARE.max(2 * self.streams.len()));
+        let window = (GROWTH * earlier).min(room_ahead() / self.streams.len().max(FEWEST_SHARES));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
             if ahead >= window || offset >= place.log.start() {
                 break;
             }
-            let (until, bytes) = match self.step(place, offset, None, max_bytes.max(window / 8)) {
-                Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
-                Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
-                Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
-                    mark!("tier: a reader is read ahead of");
-                    let (kind, until) = (load.kind(), load.offsets.end);
-                    self.loads.ask(place.now, load);
-                    if kind == Kind::Listing {
-                        return;
+            let (until, bytes) =
+                match self.step(place, offset, None, max_bytes.max(window / LOADS_IN_A_WINDOW)) {
+                    Step::Block(offsets, pieces, _) => (offsets.end, pieces.iter().map(|it| it.len()).sum()),
+                    Step::Coming { until: Some(until), bytes, .. } => (until, bytes),
+                    Step::Needs(load, bytes) if self.loads.have_room_to_spare(&self.cache) => {
+                        mark!("tier: a reader is read ahead of");
+                        let (kind, until) = (load.kind(), load.offsets.end);
+                        self.loads.ask(place.now, load);
+                        if kind == Kind::Listing {
+                            return;
+                        }
+                        (until, bytes)
                     }
-                    (until, bytes)
-                }
-                _ => return,
-            };
+                    _ => return,
+                };
             (offset, ahead) = (until, ahead + bytes.max(SMALLEST));
         }
         // Otherwise no block could be asked for while the next object's index is on its way.
@@ -348,6 +353,13 @@ impl Reads {
 
     pub fn deadline(&self) -> Option<Moment> {
         earliest([self.cache.expire_at, self.loads.retry_at])
+    }
+
+    /// What was read ahead of it no longer keeps others from being read ahead of.
+    pub fn forget_reader(&mut self, reader: Reader) {
+        for ((id, _), stream) in self.streams.extract_if(.., |key, _| key.1 == reader) {
+            self.cache.note_passed(id, stream.next - 1..Offset::MAX);
+        }
     }
 
     /// For a partition that is led no longer. Its history may be another by the next time.
