@@ -4,6 +4,7 @@
 //! advances only as far as both the wall clock and the monotonic clock do. So a jump of either is not counted, and
 //! neither is the time for which the broker was down. The *date* is what timestamps are made from and compared with.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -90,6 +91,9 @@ pub struct Timekeeper {
     /// The uptime when `date` was taken. It is never negative.
     uptime_ms: i64,
     date: Option<Date>,
+    /// What a reading since then has left uncounted of the monotonic clock's time. A wall clock that is set forward again must
+    /// not bring it back, since whatever arrived at that reading would then seem older.
+    uncounted_ms: Cell<i64>,
 }
 
 impl Timekeeper {
@@ -102,6 +106,7 @@ impl Timekeeper {
     pub fn set_date(&mut self, date: Date) {
         self.uptime_ms = self.time(date.as_of).uptime_ms;
         self.date = Some(date);
+        self.uncounted_ms.set(0);
     }
 
     pub fn uptime_ms(&self) -> u64 {
@@ -117,8 +122,12 @@ impl Timekeeper {
             return ClusterTime { uptime_ms: self.uptime_ms, unix_ms: now.unix_ms, agreed: false };
         };
         let passed_ms = now.ms_since(date.as_of);
+        let monotonic_ms = (now.at - date.as_of.at).as_millis() as i64;
+        // Rounding alone sets two sound clocks a millisecond apart.
+        self.uncounted_ms.update(|it| it.max(monotonic_ms - passed_ms - 1));
+        let counted_ms = passed_ms.min(monotonic_ms - self.uncounted_ms.get()).max(0);
         ClusterTime {
-            uptime_ms: self.uptime_ms.saturating_add(passed_ms),
+            uptime_ms: self.uptime_ms.saturating_add(counted_ms),
             unix_ms: date.unix_ms.saturating_add(passed_ms),
             agreed: date.agreed && now.at - date.as_of.at < AGREEMENT_LASTS,
         }
@@ -171,6 +180,17 @@ mod tests {
             keeper.set_date(Date::by_own_clock(jumped));
             assert_eq!(keeper.time(jumped).since(before), Duration::from_millis(500));
         }
+    }
+
+    /// Seed 210033000 of b73894b9.
+    #[test]
+    fn nor_does_a_wall_clock_that_is_set_back_and_forth_between_two_dates() {
+        let mut keeper = Timekeeper::default();
+        keeper.set_date(Date::by_own_clock(now(0, 0)));
+        let arrived = keeper.time(now(400, -WEEK_MS));
+        assert!(keeper.time(now(450, 450)).since(arrived) <= Duration::from_millis(51));
+        keeper.set_date(Date::by_own_clock(now(500, 500)));
+        assert_eq!(keeper.time(now(900, 900)).since(arrived), Duration::from_millis(501));
     }
 
     #[test]
