@@ -36,8 +36,14 @@ With the data in memory, on a busy machine, a replay at 1,300 MB a second also d
 
 **It has a price.** Sixteen consumers of a disk that takes 1 ms for each read got 160 MB a second beside writers, and 290 before. Their longest wait and the writers' are short in both.
 
-**And it probably slowed a rebuild that has no writers.** A follower's adoptions and its old batches count as syncs for which writers wait, so a wiped broker makes itself take turns. That fits a trace of the build before, in which the bytes came at 1,400 to 2,000 MB a second for 0.2 s and at 900 from then on.
-We found this in the code only after the table had run. The cure is to count only batches that are not committed yet.
+**A rebuild that had no writers took turns too.** A follower's adoptions and its old batches counted as syncs for which writers wait. A trace had shown it, and we had blamed the rig's switch: the bytes came at 1,400 to 2,000 MB a second for 0.2 s, and at 900 from then on.
+We found it only when the table gave half the rate of the build before turns. Now only batches that are not yet committed count.
+
+| MB a second for 1 GB, on a busy machine | `alone` | `full-zones` | `rebuild-full` |
+|---|--:|--:|--:|
+| The depth that followed the syncs | 580, 568, 706 | 392, 630, 783 | |
+| The fixed depth | 538, 497, 514 | 994, 777, 624, 656, 496, 591 | 190, 196, 220 |
+| And only new batches count | 1,216, 1,328, 1,126, 536, 565, 1,177 | 1,056, 1,256, 1,209, 846, 1,125, 1,159 | 206, 212, 204 |
 
 ## A follower that returns slowly
 
