@@ -97,3 +97,70 @@ Each of the 3,000 connections sends a request only every 37 ms, so few share a r
 
 With I/O threads the data threads take 6.8 µs a write, so they would be full at 440,000 a second. The shared disk and the load generator [end at 380,000](io-threads.md#the-limits).
 Several deciders could therefore show nothing on one machine.
+
+## What the quiet machine then showed
+
+[The manual](../docs/capacity.md#the-highest-rate) has every trial. There was time for each rate once, and most clusters had to share the disk with others. **Every goal against cfeff3c is missed.**
+
+- **A lone producer waits 1.2 times as long as at cfeff3c,** in three pairs of three. The manual had 0.72, from one disturbed trial, and in memory it is 0.25 ms against 0.29.
+  By our reading the cause is the sync in the turn: a leader that has read its followers' confirmations syncs the high watermark *before* it writes its links, so the followers sync it afterwards and not meanwhile.
+  That makes three syncs in a row in place of two, and the difference is about one sync. Writing the links first while no work gathers should cure it. We found it too late to try that.
+- Two cores held 143,000 there, and 175,000 in memory with pinned threads. We did not find out how much of that is the shared disk.
+- `crowd` at 42,900 and 48,000 had medians of about 20 ms and p99s of 142 to 570. Some connections wait far longer than the rest just past the limit. That was not traced.
+- `compressed` and `large` had twice cfeff3c's p99. All four new clusters that shared the disk just then had 50 to 58 ms, so one stall of it may be the cause. They were not repeated.
+- Eight cores had 26 ms for 6 s and 89 ms for 30 s, at the same rate. The host took some time in the longer one, and no lower rate was tried.
+- The whole of `cargo xtask capacity` takes three hours, and **was not run.** Its script compared three rows with 0.2.0, once, for 4 s, in memory on the shared machine. At 140,000 on two cores the median and the p99 were 0.37 and 0.38 times,
+  for 7% more CPU, and `lone` was level. It marked `large` as worse, for carrying 43 records a second against 55. None waited over 37 ms, so we take it that the load offered no more.
+
+## What the manual said before
+
+### The highest rate
+
+A rate in records a second, and then the p99 in ms of each run at that rate. Release 0.1 is the last build before 0.2.0 (cfeff3c), and the two took turns.
+The search has not been repeated since db42704e.
+
+| Load | Cores a broker | Runs of | 0.1 | db42704e |
+|---|--:|--:|---|---|
+| `one-record` | 1 | 30 s | 16,000: 19, 15, 14 | 59,000: 68, 53, 40 |
+| | | 3 s | 35,000: 54 | 80,000: 54 |
+| | 2 | 30 s | 63,000: 59 | 110,000: 88, 44, 43 |
+| | | 3 s | 63,000: 36 | 150,000: 62 |
+| | 8 | 30 s | | 140,000: 35, 18, 23 |
+| | | 3 s | | 280,000: 34 |
+| `crowd` | 1 | 3 s | 30,000: 44 | 35,000: 46 |
+
+- **These are not exact limits.** The host took cores away during the search that chose the rates, and during the first runs of 30 s. Of the runs of 3 s, only that on eight cores was undisturbed.
+  So 0.1 holds more than 16,000 on one core, and eight cores hold more than 140,000. Plan on the rates of the runs of 30 s, and on less with one core.
+- **One-record batches do not grow in proportion to the cores.** One thread appends every record. At 280,000 it took three quarters of a core, and its broker 2.9 cores in all.
+- **The shared disk is the next limit.** At 280,000 it takes 830 MB a second, and 780 with a million records in full batches. The most that we have seen it take is 1,186.
+
+The present code has had one trial at each of these rates, all above the limit, on another machine whose host was busy:
+
+| Load | Cores a broker | Rate | Seconds | Median, p99, longest, ms |
+|---|--:|--:|--:|--:|
+| `one-record` | 1 | 75,000 | 15 | 50, 111, 271 |
+| | 1 | 95,000 | 15 | 63, 157, 329 |
+| | 2 | 150,000 | 12 | 33, 89, 177 |
+| | 2 | 300,000 | 4 | 140, 353, 940 |
+| | 8 | 260,000 | 12 | 33, 133, 278 |
+| `crowd` | 1 | 42,000 | 8 | 31, 235, 539 |
+
+Each carried at least 99% of its rate.
+
+Kafka 4.4.0, which syncs nothing, held 50 ms at 11,900, 23,800 and 67,300 one-record writes a second on one, two and four cores, and at 50,000, 141,400 and 336,300 with `full`. Those were trials of 3 s with even keys,
+on another such machine. The last three understate it, since batches do not fill at such rates, and one pause fails so short a trial.
+
+### Other loads
+
+Each cell has 0.1 first, and then a build close to the present code. Each is one trial of 3 or 4 s with one core a broker, **on a busy machine, with data in memory and a stand-in for the sync**
+([the method](sync-in-the-turn.md#each-steps-gain)). Such trials differ by a tenth.
+
+| Load | Records a second | Median, ms | p99, ms | CPU a record, µs |
+|---|--:|--:|--:|--:|
+| `light` | 15,000 | 17.3, 14.1 | 28, 26 | 102, 85 |
+| `tls` | 20,000 | 14.4, 9.6 | 25, 21 | 71, 68 |
+| `compressed` | 300,000 | 16.3, 13.5 | 31, 26 | 5.0, **5.4** |
+| `full` | 700,000 | 17.1, 16.7 | 75, 51 | 2.7, **3.1** |
+
+On a real disk, whose machine's host disturbed every trial, `light` and `large` waited less than with 0.1. But `compressed` had a median of 29 ms against 22 and a p99 of 58 against 36,
+`light` took 8% more CPU, and `large` 10% more. Neither build carried `tls` there.
