@@ -107,3 +107,10 @@ That fits the earlier finding that the other half of the slowest 1% comes from r
 | `follower-stalls`: the longest write that is led elsewhere | | **567 ms** | 120 ms |
 
 The narrow broker was left out of writes after about 0.75 s. We did not find which condition then held its demotion for 1.6 s. A stalled follower gets the short wait only after 30 s without any pause of 40 ms, which that machine can hardly have had.
+
+## Not measured
+
+- **`thousand` and the whole of `dense`.** The busy machine lacked the memory for the first. The one try of `dense` on a quiet machine ended in an error of the yardstick, whose text we had cut off.
+  That machine very likely lacked nftables, which the cut now needs.
+- **The other eight rows of `slowest-waits`.**
+- **The full size on separate machines.** Last time their network alone had a round trip of 227 ms at its p99, and a write takes three. Nothing here changes that.
