@@ -24,7 +24,7 @@ in Java and in librdkafka. So the check has been seen to fail.
 | Live writers shared cores with the consumers, and were only Java's. | They have their own, and one is librdkafka's. |
 | The switch gave its packets' memory back to the kernel: 1.0 to 1.2 CPU seconds a GB. | 0.75 |
 | A first batch that came too early for Kafka's new leader probably made a write expire. | The rig first asks each leader for its end. |
-| With BBR, this machine's default, a row had to wait out the old round trip after each change. | Routes between brokers use CUBIC, as Linux usually does. |
+| With BBR, the test machine's default, a row had to wait out the old round trip after each change. | Routes between brokers use CUBIC, as Linux usually does. |
 
 **Limits.** librdkafka is driven from Python, which bounds a consumer at some hundred MB a second. Kafka's processor time includes its compilers.
 TCP's buffers are the kernel's stock ones, which bound one connection at about 100 MB a second over 40 ms.

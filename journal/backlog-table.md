@@ -7,7 +7,7 @@
 
 Each figure is of three runs in one cluster. The two systems had a cluster each, so their runs did not alternate. Consumers and live writers were Java's and librdkafka's, and the old data was written by Java.
 
-To fit the quiet machine's time, two or three clusters ran side by side, each on 8 to 16 of its 32 cores. Only one used the disk, and the others kept their data in memory, where a sync costs nothing. The busy machine had load averages of 65 to 300.
+To save time, two or three clusters ran side by side, each on 8 to 16 of its 32 cores. Only one used the disk, and the others kept their data in memory, where a sync costs nothing. The busy machine had load averages of 65 to 300.
 
 | Machine | Build | On the disk | In memory |
 |---|---|---|---|

@@ -24,7 +24,7 @@ With several cores we also pinned each thread. Otherwise the kernel put two busy
 | Memory with compressed batches: 86 MB against 64 | A batch of 2 KB closes its log's open pack, whose room of up to 8 KB stayed allocated and uncounted. Batches on both sides of that size wasted most of each pack. | Such a pack is shrunk: 62 MB against 82 before, and 59 at cfeff3c. |
 | CPU with compressed batches: 5.7 µs against 5.2 | The profiles have the same shape. Turns are no longer taken in pairs, so there are more syncs, and [smaller frames are written twice](cheaper-second-round.md#what-lost). That buys a median of 12 ms in place of 16. | 5.4 and 5.5 µs against 5.2, by the steps below. **The rest stays.** |
 
-The first showed only where a broker sees several cores, and only after a stall. Every trial of the last round had pinned a light broker to one core. In one trial here the old rule never brought a thread, and both took the same.
+The first showed only where a broker sees several cores, and only after a stall. Every earlier trial had pinned a light broker to one core. In one trial the old rule never brought a thread, and both took the same.
 
 ## A busy broker waited on purpose
 
