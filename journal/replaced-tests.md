@@ -1070,7 +1070,7 @@ An independent check read each change since `34771c17`.
 | Three cases and two scripts | They were expected to fail, and must now pass. | Stricter. One script passes by the excuse for alarms above, and the rest by fixes. |
 | `replay::responses_that_nobody_takes_share_a_bounded_room` | It failed when that room was halved. Its bound and its consumers are halved too. | As strict for the new size. Twenty consumers no longer get over 2 MiB each, and the guide has the new figure. |
 | `tiers::a_trimmed_log_speaks…` | Its reassignment goes to a broker that is known to listen. | As strict. Only its set-up changed. |
-| The storm's drill `take_over` | [It chose its survivors by voters that a drain was changing](check-of-every-promise.md#a-storm-lost-a-setting). It now asks for them after its pause. | Changed by the independent check. The faults and the demand are the same. |
+| The storm's drill `take_over` | [It chose its survivors by voters that a drain was changing](check-of-every-promise.md#a-storm-lost-a-setting). It now asks for them after its pause. | Changed by the independent check. The drill was wrong, and is as strict, says another reader. Slower voters could still make it fail falsely. |
 
 ## What we learnt
 
