@@ -24,7 +24,10 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [read-path](read-path.md): a fetch loads only what it will serve.
 - [sparing-writers](sparing-writers.md): writers feel the depth of old data at the device, and hardly its rate.
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
+- [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
+- [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
+- [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
@@ -72,6 +75,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
+- [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
 - [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
