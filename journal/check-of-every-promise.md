@@ -35,7 +35,7 @@ Other work kept the load average at 60 to 240 on 32 cores. No run was repeated t
 
 [Other readers judged](replaced-tests.md#before-release-030) the three changes of tests.
 
-## The last two audits failed
+## Two audits failed
 
 They ran at the same time, beside the storm, the cases, fresh seeds and the whole test suite. That was our mistake: we added the second audit and the cases of floods to a machine that was already full.
 Their seeds and commits differ, yet all their failures lie in the same three minutes, as the load average rose from 200 to 283.
@@ -88,6 +88,20 @@ T is `--transactions`, S is tiering, and U an upgrade from 0.2.0. Every audit ha
 | 401 cases | `85e01652`, `6d6a9fe8` | | | | | **`nobody-demotes` failed.** So did an outdated copy of the audit log's case, whose present form held. |
 | **audit** | `85e01652` | 620001 | 6 | 30 | T, S, U | **4 of 69 broken** |
 | **audit** | `6d6a9fe8` | 630001 | 6 | 14 | T, S, U | **4 of 69 broken** |
+
+The work on the release then went on. All but the cases now ran at a priority above the machine's other work, so these runs say nothing of starvation.
+
+| Tool | Commit | Seed | Brokers | Minutes | With | Result |
+|---|---|--:|--:|--:|---|---|
+| audit | `d7ab2504` | 710001 | 6 | 10 | T, S, U | All 69 held |
+| storm | `d7ab2504` | 710002 | 6 | 3, and drills | S, logins | All 23 held |
+| audit | `76b55d30` | 710003 | 3 | 2.5 | T, S, `--rot --short --flood 20000` | All 38 held |
+| pairs, rebuilds | `76b55d30` | 710004, 710005 | 6 | 2 each | | Held |
+| 378 cases | `4f1c71df`, `33c86ba1` | | | | | As expected |
+| audit | `33c86ba1` | 720001 | 6 | 10 | T, S, U | All 69 held |
+| storm | `33c86ba1` | 720002 | 6 | 3, and drills | S, logins | [**1 of 23 broken**](#a-storm-lost-a-setting) |
+| audit | `b73894b9` | 730001 | 6 | 30 | T, S, U | All 69 held |
+| storm | `b73894b9` | 730002 | 6 | 20, and drills | S, logins | All 23 held |
 
 ## Tiers after disasters
 
