@@ -64,7 +64,7 @@ A write makes three, and a stock producer of `bulk` or `hot` cannot keep its rat
 Brokers also refused some writes for their disks' backlog in the first of those runs. So the run shows the machines' limit, and not Shoal's.
 
 We then kept the 12 brokers' and 12 load machines from which hosts had taken least, and ran every row at an eightieth. The choice did not last: one of them lost 62% of its cores in the next run. In the first such run a load machine disappeared, with its
-share's results and the watch on the leaders, so it was run once more. Both are published.
+share's results and the watch on the leaders, so it was run once more. `34771c17` publishes both.
 
 In the second run 136 leaders moved in the row of the stall, and we first put that down to the stall. The events show otherwise: broker 9 was stalled, and broker 3 was demoted, while its host took 52 to 67% of its cores.
 Blaming the host was a second wrong guess: [two short spells had been counted as one long one](bugs/two-spells-demote.md).
@@ -77,7 +77,7 @@ batches would probably mend that, and were not tried, since the target has stock
 
 ## On one quiet machine
 
-It has 32 cores, and one disk that all brokers share. Each line is one run of six brokers at `0eb60149`'s code, with rows of 10 or 16 s. No write failed, and the check found nothing. A short beat is `gather.max.us=300`, never stretched.
+It has 32 cores, and one disk that all brokers share. Each line is one run of six brokers from just before `0eb60149`, with rows of 10 or 16 s. No write failed, and the check found nothing. A short beat is `gather.max.us=300`, never stretched.
 
 | Nothing fails | Cores a broker | Median, p99, p99.9, ms | Busiest broker's cores | A sync: median, p99, ms | Most taken by the host |
 |---|--:|--:|--:|--:|--:|
@@ -120,6 +120,24 @@ Three milliseconds for a third more CPU would change no verdict, so nothing was 
 
 One machine is now clean, and leaves two things open. Six brokers make one machine's silence a sixth of all writes for 3 s, which is over 1% of a minute whatever the brokers do. And their one disk lets each recovery delay every sync.
 Do the bounds hold with 24 brokers that have their own disks? And is the tenth carried, once memory has been touched beforehand and proxies cut nobody off? The cluster is the same as before, for the same reasons.
+
+**The answer to both is no.** [The guide](../docs/target.md#on-separate-machines) has all six runs, which took 115 core-hours.
+
+- The tenth's median fell from 11 s to 0.5 and 1.2 s, and it is still an overload. The build, the machines and the touched memory all differ, so no one of them has the credit. Hosts still took up to 57%, so first touches were not the whole of that.
+- **No proxy cut a healthy broker,** against 68 times before. At a fortieth all 36 marked exactly the nine fenced brokers down. In one run of the tenth a proxy heard 14 verdicts, which we take for the rig's killing of the brokers at its end.
+- **"The machines' limit, and not Shoal's" was too kind.** Brokers lagged by just over 500 ms again and again, as one does that withholds credit for its backlog. In one run 44,804 batches were refused for it. Yet the disks took 110 MB a second, and were busy for
+  a third of the time. On eight brokers that we sampled, the one thread that writes segments was running or runnable in a third to three quarters of the samples, and seldom in a sync. At a twentieth it took at most a tenth of a core. We did not
+  find out whether it works or waits for a core. That thread, with 1,500 logs and 16 MB to gather them in, is where to look next.
+- Kafka's tenth took so long to drain that we ended the cluster before its brokers' machines had written their gauges.
+
+## The three published runs on one machine
+
+[The guide](../docs/target.md#1160-on-one-machine) has the table. No run was left out. They show three things that were not mended:
+
+- **A zone's return costs about as much as its loss.** The loss holds up about a third of one second's writes for over 60 ms. Catching up then holds up 10 to 30% of the heavy producers' writes for four seconds, and a minute's p99 allows 0.6 s in all. Without the second the bound would hold.
+  A sender always gives its followers twice what they miss, whatever its writers suffer. A lower floor would trade time without a third copy for that, and was not tried.
+- **A stalled controller costs the stall's p99:** 554 ms twice, against 30 when the same broker was not the controller.
+- After the disk's three pauses in the third run, the median stayed at 28 ms for the whole replay, against 21 and 22 in the other runs, with less CPU. That looks like [the stretched beat](gathering-under-congestion.md) keeping itself up. We did not confirm it.
 
 ## What the bounds leave
 
