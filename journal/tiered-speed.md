@@ -45,3 +45,17 @@ The host took 131 s of processor time away during the writers' run. Replacing a 
 - A consumer that its quota held to 48 MB/s made the brokers read 111, since it was read ahead of by all that it had ever had. That now fades within half a second.
 - The writers' measurement gives the store its own cores too.
 - Consumers are timed until their last 4 KB of output. On the busy machine some had exited a second after the others, although no fetch had taken over 0.6 s.
+
+## With those, at `11325419`
+
+[The guide](../docs/tiered-storage.md#speed) has the figures. The machine was less quiet: its host took 238 s away from the writers' run and 119 s from the readers', and the build took 283 s for 126.
+The old build did not take turns with the new, and the four changes were only timed together. So we cannot say how much is the brokers' gain, and how much is the store's own cores.
+
+- **A replay no longer shows in writers' p99:** 16 to 22 ms, for 24 to 67.
+- **The backlog is still missed.** Its first 6 s had 18, 51 and 196 ms, and the last is worse than any run without a pace. In both sittings the third round was the bad one, with a higher median too.
+  That may be the host. But the first scrub also begins 300 s after a start, which is about then. We tested neither.
+- **Many readers are still missed.** The store alone gave 2,549, 2,203 and 2,964 MB/s on its own cores, and 4,873, 3,092 and 5,283 on all. Three brokers passed on 1.2 to 2.7 GB/s, however fast the store was.
+  **The guess about kcat's exit was wrong, or not all:** 48 consumers still get less than 12. Brokers read 4 to 14% more than they served there, partly beyond each consumer's end. We would next count how often a reader finds no room to be read ahead of.
+
+The other rows ran at `c613ae2b`, which has the same `tier`, on a machine at a load of 70 to 160. Replacing a broker with 8 GB kept took 112 s there with both fillings, so the 90 s above were probably too few.
+Of 120,000 partitions, a third pair had its data on the shared disk. The local cluster took 27 s to start, and the tiered one had not finished when its 200 s were up. One more local run had 1.8 s, 193 ms and 148 MiB.
