@@ -9,6 +9,10 @@
 - **The first version has no floating addresses,** so its stock clients wait as Kafka's do. In a trial of the command on a machine with a load of 130, it also failed 63 writes and doubled or reordered four.
 - `steady` ran only beside cfeff3c, for lack of time. `cargo xtask capacity`, which a release should pass, was not run.
 
+## Two commits of this name
+
+`34771c17` was first named Release 0.3.0, but it had [a known loss](bugs/tiers-after-disasters.md) and a failed audit. We finished the release under the same number. No stored or sent type changed in between, so its folders open unchanged.
+
 ## What the manual said before
 
 ### Losses of power

@@ -81,6 +81,18 @@ One run from a fresh clone, shortly before release 0.3.0, shared the machine wit
 
 The first three are unchanged.
 
+A later run, of `11325419`, was meant to have a load on half the cores. We misjudged that load: the audit, the storm, seeds and a build took about 22 cores, the first two at a higher priority, and no core was idle.
+We stopped it after 2,026 of 2,285 tests, of which four had failed. None of them is changed, and none showed a loss.
+
+| Test | What its log shows |
+|---|---|
+| Two of `stock_clients::floating_addresses_free…` | One consumer of Sarama waited 10.4 and 12.0 s of the 10 allowed. [That is known](bugs/other-clients-wait.md) on saturated cores. |
+| `slow::a_controller_that_stutters…` | It was found to lag, but was not relieved within the minute. The other brokers had turns of 270 to 490 ms too. The time between two spells no longer counts as slowness, which may have had a part. We did not try the earlier rule under that load. |
+| `heavy::a_copy_that_was_sent_whole_segments…` | The test was so slow that its load ended, and deleted its topic, just as the second copy was to be rebuilt. So no transfer came. |
+
+Two partial runs at loads of 200 and 400 failed three and five tests, with slow turns in the fault tests' logs. We did not trace those.
+With a high priority, `b73894b9` passed all 2,283 tests from a fresh clone in 803 s, beside the audit, the storm and seeds.
+
 ## A client that stayed away
 
 `quotas::librdkafka_loses_no_write_although…` got 83% of its quota once on a busy machine, and we took that for starvation. It then got 85% in a run from a fresh clone with 41% of the cores idle, as the only failure of 2,244 tests.
