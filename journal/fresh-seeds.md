@@ -186,7 +186,7 @@ Its two builds cost 34 core-minutes, so it pays from about 6,000 seeds on, and C
 | 180000589, 180006613 | `85e01652` | [The new alarm for trimmed logs was false](bugs/trimmed-log-is-not-heard.md#two-more-from-seeds-that-only-have-disasters) for a full follower. |
 | 180003966, 180012426 | `85e01652` | A fault of the check. It read the disk of a mirrored partition's copy that had just begun to arrive. It now waits for that move. |
 | 180001297 | `85e01652` | Not mended. A topic was not trimmed within 20 s, since its first object of 15,000 records was gathered through the seed's tiny reads. It had got 93% of the way. The check is unchanged. |
-| 180015760 | `6d6a9fe8` | Not mended: [repeated markers crowd a link](bugs/repeated-markers-crowd-a-link.md). |
+| 180015760 | `6d6a9fe8` | [Repeated markers crowded a link](bugs/repeated-markers-crowd-a-link.md). |
 | 180039433 | `6d6a9fe8` | [A tiered partition expired late](bugs/rare-seeds-stall.md#seed-180039433-at-6d6a9fe8). |
 
 ## The sweeps
@@ -251,4 +251,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `8960b1b6` | 160040000..160059000 | Three |
 | `bf3f8f31`, `1519f237` and `ada81a9d` | 160059000..160069000 | None |
 | `85e01652` | 180000000..180015000 | Five |
-| `6d6a9fe8`, the code of release 0.3.0 | 180015000..180040000 | Two, a stall and a late expiry. None lost a record or gave a wrong answer. That is 25,000 seeds, so **the aim of 100,000 on one commit is not met.** The rows from `757a416d` on make 107,000, of which 19 failed. |
+| `6d6a9fe8` | 180015000..180040000 | Two, a stall and a late expiry. None lost a record or gave a wrong answer. That is 25,000 seeds, so **the aim of 100,000 on one commit is not met.** The rows from `757a416d` on make 107,000, of which 19 failed. |

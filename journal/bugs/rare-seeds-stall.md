@@ -91,3 +91,12 @@ Its start had been about 2,200 records behind its end while it was written to. N
 The blackout was beside the point. A sweep lets half a page of objects expire, and comes once a second. That is 128 objects, but the seed had pages of 32 names and objects of 256 bytes, so expiry fell behind the uploads.
 Local records that expire take all objects with them, but this log was wholly trimmed. A leader now notes when the tier's end last moved, and once that is older than the retention, all go at once.
 The script is `tiers::a_trimmed_partition_expires_at_once_however_many_objects_it_has`. A retention that is shortened only in part still takes a second for each 128 objects of a partition.
+
+## Two stories that ask too much, at `b73894b9`
+
+Neither is changed, so both seeds still fail.
+
+**210033105.** One voter of three was dead, and another had just been restarted. The seed had lowered the wait before a voter is replaced, so the controller began that, gave it up when the voter registered, and proposed anchors again.
+The story cut the controller's power 1.5 ms later, and the voters then waited for the dead one. By the trace that is [the documented wait](../../docs/guarantees.md#restarting-a-voter-while-others-are-down) after a power cut amid a change of voters. The story allows for such a change only after its first fault. We have no script for it.
+
+**210036087.** The storm upgraded the founder before it had founded the cluster, which so began at version 10. The old binaries exited and said why, as they should, and the story never upgrades them.
