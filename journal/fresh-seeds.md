@@ -252,3 +252,16 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `bf3f8f31`, `1519f237` and `ada81a9d` | 160059000..160069000 | None |
 | `85e01652` | 180000000..180015000 | Five |
 | `6d6a9fe8` | 180015000..180040000 | Two, a stall and a late expiry. None lost a record or gave a wrong answer. That is 25,000 seeds, so **the aim of 100,000 on one commit is not met.** The rows from `757a416d` on make 107,000, of which 19 failed. |
+| Several from `eb6fd43e` to `06fb0657` | 6,000 from 200000000 on | None |
+| `b73894b9` | 40,750 from 210000000 on | Three. 210033000 is [a record that expired early](bugs/clock-set-back-and-forth.md), which is mended. 210033105 and 210036087 are [stories that ask too much](bugs/rare-seeds-stall.md#two-stories-that-ask-too-much-at-b73894b9). |
+
+## The sweep of release 0.3.0
+
+The release's code is `11325419`. It differs from `b73894b9` by the fix for clocks, and by a change of a broker's turns at its disk, with which 300 seeds gave the same traces. The fix acts only if a broker's two clocks part.
+So a seed whose storm has drawn no fault of a clock was not run again. A hundred of those gave the same traces at both commits.
+
+| Of 210000000..210100000 | Seeds | Failures |
+|---|--:|---|
+| Run only at `b73894b9`, with no fault of a clock | 29,718 | 210036087 |
+| Run at both | 11,032 | 210033105 |
+| Run only at `11325419` | 18,100 | None |

@@ -208,3 +208,6 @@ All nine now replace a line, and a test demands that of every hunk. `cargo xtask
 Of all the mended ones only `excuse-suits-any-absence` was planted again, and it was caught.
 
 Two changes make a whole run cheaper. The simulator stops at its first catch, and tries 200 seeds before it builds the scripts. `--tested` leaves out the runs without a bug, which CI has made.
+
+Eight more were planted later, and all were caught: the two above, three new ones of [objects that are set aside](objects-set-aside.md), and three of the mended ones, which are `dead-heir-keeps-the-address`, `fence-names-no-heir` and `client-list-is-not-passed-on`.
+**The other mended ones have still not been planted again,** for want of processor time.
