@@ -264,4 +264,4 @@ So a seed whose storm has drawn no fault of a clock was not run again. A hundred
 |---|--:|---|
 | Run only at `b73894b9`, with no fault of a clock | 29,718 | 210036087 |
 | Run at both | 11,032 | 210033105 |
-| Run only at `11325419` | 18,100 | 210060288, [a false alarm](bugs/alarm-before-the-next-read.md), which is not mended |
+| Run only at `11325419` | 18,100 | 210060288, [a false alarm](bugs/alarm-before-the-next-read.md), and 210061558, [a batch that was not erased](bugs/erasure-misses-a-shared-file.md). Neither is mended. |

@@ -164,13 +164,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (7)
+## There was no time for these (8)
 
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md).
 - **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
+  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
 ## Limits that no broker can lift (16)
 
