@@ -102,6 +102,8 @@ The work on the release then went on. All but the cases now ran at a priority ab
 | storm | `33c86ba1` | 720002 | 6 | 3, and drills | S, logins | [**1 of 23 broken**](#a-storm-lost-a-setting) |
 | audit | `b73894b9` | 730001 | 6 | 30 | T, S, U | All 69 held |
 | storm | `b73894b9` | 730002 | 6 | 20, and drills | S, logins | All 23 held |
+| **audit** | `11325419` | 740001 | 6 | 30 | T, S, U | All 69 held |
+| storm | `11325419` | 740002 | 6 | 10, and drills | S, logins | All 23 held |
 
 ## Tiers after disasters
 
