@@ -58,6 +58,10 @@ This build has [the changes that followed the profile](cost-of-a-calm-broker.md)
 
 Release 0.2.0 ran as `--systems shoal --shoal PATH --commit a6b4b4ee`, and its lines were then given that commit as their system.
 
+## Two commits of this name
+
+`34771c17` was first named Release 0.3.0, but it had [a known loss](bugs/tiers-after-disasters.md) and a failed audit. We finished the release under the same number. No stored or sent type changed in between, so its folders open unchanged.
+
 ## What the manual said before
 
 ### Losses of power
