@@ -264,4 +264,6 @@ So a seed whose storm has drawn no fault of a clock was not run again. A hundred
 |---|--:|---|
 | Run only at `b73894b9`, with no fault of a clock | 29,718 | 210036087 |
 | Run at both | 11,032 | 210033105 |
-| Run only at `11325419` | 18,100 | 210060288, [a false alarm](bugs/alarm-before-the-next-read.md), and 210061558, [a batch that was not erased](bugs/erasure-misses-a-shared-file.md). Neither is mended. |
+| Run only at `11325419` | 59,250 | 210096501, [a leader that stayed](bugs/rare-seeds-stall.md#seed-210096501-at-11325419); 210060288, [a false alarm](bugs/alarm-before-the-next-read.md); and 210061558, [a batch that was not erased](bugs/erasure-misses-a-shared-file.md) |
+
+So **five of 100,000 fail,** and none is mended. None of them lost a record or gave a client a wrong answer. Two are faults of the system, and three look like faults of the simulator.

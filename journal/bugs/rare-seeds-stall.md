@@ -100,3 +100,8 @@ Neither is changed, so both seeds still fail.
 The story cut the controller's power 1.5 ms later, and the voters then waited for the dead one. By the trace that is [the documented wait](../../docs/guarantees.md#restarting-a-voter-while-others-are-down) after a power cut amid a change of voters. The story allows for such a change only after its first fault. We have no script for it.
 
 **210036087.** The storm upgraded the founder before it had founded the cluster, which so began at version 10. The old binaries exited and said why, as they should, and the story never upgrades them.
+
+## Seed 210096501, at `11325419`
+
+A leader received no metadata, both its followers restarted, and one of those was fenced for its lost address. A leader makes way only for two, so it stayed for 15 s, until it was fenced itself.
+The check failed 0.5 s into the election that followed. It excuses such a leader only if the partition has just one follower, so it looks like a fault of the check. That rests on the trace alone, and nothing is changed.
