@@ -62,6 +62,8 @@ Release 0.2.0 ran as `--systems shoal --shoal PATH --commit a6b4b4ee`, and its l
 
 `34771c17` was first named Release 0.3.0, but it had [a known loss](bugs/tiers-after-disasters.md) and a failed audit. We finished the release under the same number. No stored or sent type changed in between, so its folders open unchanged.
 
+The demo and `cargo xtask package` worked from a fresh clone. One run of `blackout`, on a shared machine, needed no operator and had no failed write or violation. Its longest wait was 4.7 s.
+
 ## What the manual said before
 
 ### Losses of power

@@ -91,7 +91,7 @@ We stopped it after 2,026 of 2,285 tests, of which four had failed. None of them
 | `heavy::a_copy_that_was_sent_whole_segments…` | The test was so slow that its load ended, and deleted its topic, just as the second copy was to be rebuilt. So no transfer came. |
 
 Two partial runs at loads of 200 and 400 failed three and five tests, with slow turns in the fault tests' logs. We did not trace those.
-With a high priority, `b73894b9` passed all 2,283 tests from a fresh clone in 803 s, beside the audit, the storm and seeds.
+With a high priority, `b73894b9` passed all 2,283 tests from a fresh clone in 803 s, beside the audit, the storm and seeds. So did `b43ab318`, which has the code of `11325419`, in 975 s beside the audit, seeds and a build.
 
 ## A client that stayed away
 
