@@ -12,6 +12,8 @@ impl Version {
     pub const FIRST: Self = Self(9);
     /// It brings transactions, tiered topics and mirrored topics.
     pub const SECOND: Self = Self(10);
+    /// It brings what the brokers must remember in order to refuse acts that would destroy data.
+    pub const THIRD: Self = Self(11);
     /// Its name among the features of Kafka's protocol.
     pub const FEATURE: &str = "shoal.version";
 }
@@ -25,10 +27,13 @@ pub struct Versions {
 
 impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::SECOND };
+    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::THIRD };
 
     /// Of release 0.2.0.
     pub const FIRST: Self = Self { oldest: Version::FIRST, newest: Version::FIRST };
+
+    /// Of release 0.3.0.
+    pub const SECOND: Self = Self { oldest: Version::FIRST, newest: Version::SECOND };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
