@@ -61,7 +61,10 @@ def crash_while_starting_costs_trust(cluster):
     place(cluster, "t", [4, 5])
     assert put(cluster, "t", batch(b"k", b"v", 100))
     cluster.end(5), time.sleep(3)
-    runs = lambda: {file.name for file in (cluster.data(4) / "logs").glob("id.run.*")}
+
+    def runs():
+        return {file.name for file in (cluster.data(4) / "logs").glob("id.run.*")}
+
     cluster.stop(4)
     before, cluster.sync_ms[4] = runs(), 50
     cluster.harm(4), cluster.start(4)

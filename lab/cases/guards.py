@@ -106,9 +106,10 @@ def other_user_writes_into_a_transaction(cluster):
     billing, other = lock_after_use(cluster)
     producer = init(billing, "invoices")
     begin(billing, "invoices", producer)
-    write = lambda link, name, value, first: send(
-        link, batch_of([(None, value)], 0, (*producer, first), TRANSACTIONAL), name
-    )
+
+    def write(link, name, value, first):
+        return send(link, batch_of([(None, value)], 0, (*producer, first), TRANSACTIONAL), name)
+
     assert write(billing, "invoices", b"own", 0) == 0
     error = write(other, "own", b"foreign", 1)
     assert call(billing, frame(26, 0, string("invoices") + pack("qh?", *producer, True))).take("4xh") == 0
@@ -297,7 +298,10 @@ def pages_show_groups_to_a_denied_host(cluster):
     for words in ("allow good describe --cluster", "allow good describe --group *", "allow good describe --topic t"):
         do(cluster, f"acl {words}")
     do(cluster, "acl deny good describe --group payroll" + " --host 127.0.0.77" * FAULT)
-    page = lambda path: get(path, user="good", source="127.0.0.77")
+
+    def page(path):
+        return get(path, user="good", source="127.0.0.77")
+
     assert " 403 " in page("/group.json?group=payroll")
     page("/overview.json"), time.sleep(2)
     shown = [path for path in ("/overview.json", "/metrics/named") if "payroll" in page(path)]
@@ -502,9 +506,10 @@ def searches_by_time_take_the_data_thread(cluster):
     locked(cluster)
     cluster.create("x", "--partitions 40")
     do(cluster, "acl allow nobody write --topic x")
-    record = lambda step, headers: sized(
-        bytes([0, 2 * step, 2 * step, 1, 1]) + unsigned(2 * headers) + b"\0\1" * headers
-    )
+
+    def record(step, headers):
+        return sized(bytes([0, 2 * step, 2 * step, 1, 1]) + unsigned(2 * headers) + b"\0\1" * headers)
+
     records, link = (
         sealed(gzip.compress(record(0, 24_000_000 if FAULT else 1) + record(1, 0)), 2, 1, 1),
         login(enter(1, timeout=60), "nobody"),

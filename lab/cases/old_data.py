@@ -4,7 +4,6 @@ import ctypes
 import hashlib
 import hmac
 import http.client
-import os
 import select
 import shutil
 import signal

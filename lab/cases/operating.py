@@ -13,7 +13,7 @@ from proxy import PROXY, call, is_answered, start_proxy
 from quorums import place, put
 from replicas import reassign
 from rig import FAULT, case, host
-from rolling import LAST_RELEASE, old_cluster, roll, start_as
+from rolling import OF_VERSION_9, old_cluster, roll, start_as
 from shoal_rig.broker import join_list
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
@@ -62,7 +62,7 @@ def new_config_value_stops_the_controller(cluster):
     old_cluster(cluster, 3), roll(cluster, cluster.shoal, [1])
     for _ in range(12):
         if (controller := until(10, cluster.controller)) != 1:
-            roll(cluster, LAST_RELEASE, [controller]), time.sleep(1)
+            roll(cluster, OF_VERSION_9, [controller]), time.sleep(1)
     assert until(10, cluster.controller) == 1, "the new broker did not become the controller"
     place(cluster, "w", [3, 2, 1]), cluster.cli(unlimited_local_retention()), time.sleep(5)
     said = cluster.cli("status").stdout.split(".")[0]
@@ -76,7 +76,7 @@ def new_config_value_bars_the_way_back(cluster):
     """P107, U2. Every broker is upgraded, and the version is not raised. A topic is given local.retention.bytes=-1. One broker goes back."""
     old_cluster(cluster, 3), roll(cluster, cluster.shoal)
     cluster.cli(unlimited_local_retention()), cluster.cli("topic unset t local.retention.bytes")
-    cluster.stop(1), start_as(cluster, 1, LAST_RELEASE)
+    cluster.stop(1), start_as(cluster, 1, OF_VERSION_9)
     if not cluster.healthy(20):
         return f"at cluster version 9 the old binary does not serve: `{last_words(cluster, 1)}`"
 

@@ -1,13 +1,11 @@
 """What a record of stock clients under load and faults has shown, each cut down to its trigger."""
 
-import os
 import struct
 import subprocess
 import time
-from pathlib import Path
 
 from folders import PROGRAMS
-from rig import FAULT, HERE, NO_ANSWER, about, ask, batch, case, host, sh, string, until
+from rig import FAULT, HERE, NO_ANSWER, about, ask, batch, case, host, sh, until
 
 OURS = PROGRAMS / "record"
 
@@ -157,7 +155,10 @@ def policy_change_brings_a_deleted_key_back(cluster):
         producer.produce("t", value, key)
         assert producer.flush(20) == 0, "a write failed"
     cluster.stop(first)
-    is_purged = lambda: (got := one_batch(cluster, 2)) and b"doomed" not in got
+
+    def is_purged():
+        return (got := one_batch(cluster, 2)) and b"doomed" not in got
+
     assert until(90, is_purged), "the tombstone was not purged"
     if FAULT:
         assert cluster.cli("topic set t cleanup.policy=delete").returncode == 0, "the policy was not changed"

@@ -12,6 +12,7 @@ from shoal_rig.shell import until
 from transactions import begin, producer, servers, unless_read
 
 LAST_RELEASE = str(HERE.parents[1] / "target/last-release/shoal")
+OF_VERSION_9 = str(HERE.parents[1] / "target/release-0.2.0/shoal")
 
 
 @contextmanager
@@ -42,8 +43,8 @@ def roll(cluster, program, brokers=(1, 2, 3)):
         assert until(60, lambda: cluster.http(broker, "/readyz")) and cluster.healthy(), f"broker {broker} is not back"
 
 
-def old_cluster(cluster, size):
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+def old_cluster(cluster, size, release=OF_VERSION_9):
+    new, cluster.shoal = cluster.shoal, release
     cluster.grow(size), cluster.create("t")
     cluster.shoal = new
 
@@ -51,7 +52,17 @@ def old_cluster(cluster, size):
 @case
 def upgrade_is_undone(cluster):
     """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
-    old_cluster(cluster, 3)
+    return go_forward_and_back(cluster, OF_VERSION_9)
+
+
+@case
+def upgrade_from_the_last_release_is_undone(cluster):
+    """U1, U2. The same, from the last release."""
+    return go_forward_and_back(cluster, LAST_RELEASE)
+
+
+def go_forward_and_back(cluster, release):
+    old_cluster(cluster, 3, release)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal), commit(servers(cluster), 7)
         (
@@ -61,7 +72,7 @@ def upgrade_is_undone(cluster):
         for words in "topic set t remote.storage.enable=true", f"backup --to {cluster.folder}/b", "transaction list":
             cluster.cli(words)
         if FAULT:
-            cluster.end(1), start_as(cluster, 1, LAST_RELEASE), cluster.healthy(), roll(cluster, LAST_RELEASE, (2, 3))
+            cluster.end(1), start_as(cluster, 1, release), cluster.healthy(), roll(cluster, release, (2, 3))
     found = committed(servers(cluster))
     return (
         unless_read(cluster, "t", sent)
@@ -93,7 +104,7 @@ def raise_waits_for_every_broker(cluster):
         cluster.end(4)
         files = lambda: {file: hash(file.read_bytes()) for file in cluster.data(4).rglob("*") if file.is_file()}  # noqa: E731
         before = files()
-        start_as(cluster, 4, LAST_RELEASE)
+        start_as(cluster, 4, OF_VERSION_9)
         if not until(20, cluster.running[4].poll) or files() != before:
             return "the old binary runs on a folder of the new version, or has changed it"
         cluster.start(4)

@@ -5,7 +5,6 @@ import re
 import subprocess
 import time
 from collections import Counter
-from pathlib import Path
 
 from confluent_kafka import Producer
 from quorums import place, put

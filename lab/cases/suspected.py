@@ -5,7 +5,6 @@ import mmap
 import os
 import random
 import re
-import resource
 import shutil
 import signal
 import subprocess
@@ -29,10 +28,10 @@ from replicas import asking, eight_brokers
 from folders import PROGRAMS, TARGET
 from rig import FAULT, ask, case, connect, frame, host
 from shoal_rig.client import call
-from shoal_rig.codec import about, batch, batch_of, blob, crc32c, pack, string
+from shoal_rig.codec import about, batch, blob, crc32c, pack, string
 from shoal_rig.disk import Disk, put_back
 from shoal_rig.shell import each, sh, until
-from stock_admins import PROGRAMS
+from stock_admins import PROGRAMS as ADMINS
 from transactions import begin, committed_values, move, producer, servers
 
 EAGER = "cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000 delete.retention.ms=5000"
@@ -61,7 +60,7 @@ def franz_go_deletes_two_topics(cluster):
     """P7, P16. The answer to one DeleteTopics of franz-go is lost. The application makes the topic again, and writes to it."""
     lose_one_answer(cluster, 20), cluster.create("t")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    admin = subprocess.Popen([*PROGRAMS["franz-go"], f"{host(1)}:9192"], text=True, **pipes)
+    admin = subprocess.Popen([*ADMINS["franz-go"], f"{host(1)}:9192"], text=True, **pipes)
     print("delete t 0", file=admin.stdin, flush=True)
     assert until(150, lambda: cluster.cli("topic create t --partitions 1").returncode == 0), "the first topic stays"
     assert put(cluster, "t", batch(b"k", b"new", 100))
@@ -196,9 +195,14 @@ def backup_leaves_out_a_topic_in_silence(cluster):
         do(cluster, f"acl allow saver {rights}")
     store = cluster.folder / "backups"
     back_up = lambda: cluster.cli(f"backup --to {store} --without-access --keep 1 --user saver")  # noqa: E731
-    saved = lambda: {
-        it["topic"] for one in json.loads(do(cluster, f"backup list --to {store} --json")) for it in one["partitions"]
-    }  # noqa: E731
+
+    def saved():
+        return {
+            it["topic"]
+            for one in json.loads(do(cluster, f"backup list --to {store} --json"))
+            for it in one["partitions"]
+        }
+
     assert (done := back_up()).returncode == 0 and saved() == {"t", "u"}, done.stderr
     FAULT and do(cluster, "acl deny saver describe --topic t")
     done = back_up()
@@ -662,9 +666,8 @@ def one_lost_object_hides_all_before_it(cluster):
 def deleted_key_stays_in_a_huge_mirrored_batch(cluster):
     """P53, P50. Kafka has a batch that inflates to 70 MB. It is mirrored and promoted by force, and one of its keys is deleted. The control's has 50 MB."""
     cluster.grow(3)
-    (admin := start_kafka(cluster)).create_topics([NewTopic("t", 1, 1, config={"cleanup.policy": "compact"})])[
-        "t"
-    ].result(60)
+    admin = start_kafka(cluster)
+    admin.create_topics([NewTopic("t", 1, 1, config={"cleanup.policy": "compact"})])["t"].result(60)
     large = {"message.max.bytes": 10**8, "batch.size": 10**8, "linger.ms": 3000, "compression.type": "zstd"}
     (writer := Producer({**KAFKA, **large})).list_topics("t", 30), time.sleep(2), writer.produce("t", "erased", "a", 0)
     for number in range(70 if FAULT else 50):

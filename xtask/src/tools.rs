@@ -42,24 +42,28 @@ const FOR_TESTS: &[Tool] = &[
 ];
 pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT, COMPILER, KCAT];
 
+/// The tests of upgrades run these. Only 0.2.0 founds a cluster of version 9.
+const RELEASES: [(&str, &str); 2] =
+    [("target/last-release", LAST_RELEASE), ("target/release-0.2.0", "a6b4b4eef3")];
+
 /// Everything that the tests need.
 pub fn fetch() -> Result<()> {
     thread::scope(|scope| {
-        let built = scope.spawn(build_last_release);
+        let built = scope.spawn(|| RELEASES.into_iter().try_for_each(build_release));
         install(FOR_TESTS)?;
         fetch_clients()?;
         built.join().expect("running a command does not panic")
     })
 }
 
-/// The tests of upgrades run `target/last-release/shoal`. It is built from this repository's history, as the tests are.
-fn build_last_release() -> Result<()> {
-    let folder = root().join("target/last-release");
-    let (sources, built) = (folder.join("sources"), folder.join(LAST_RELEASE));
+/// Puts a release's `shoal` in its folder. It is built from this repository's history, as the tests are.
+fn build_release((folder, commit): (&str, &str)) -> Result<()> {
+    let folder = root().join(folder);
+    let (sources, built) = (folder.join("sources"), folder.join(commit));
     if built.exists() {
         return Ok(());
     }
-    unpack(LAST_RELEASE, &sources)?;
+    unpack(commit, &sources)?;
     let mut build = cargo("build --quiet --locked --package shoal --target-dir target");
     run(build.env("CARGO_INCREMENTAL", "0").current_dir(&sources))?;
     fs::rename(sources.join("target/debug/shoal"), folder.join("shoal"))?;

@@ -18,8 +18,16 @@ use crate::root;
 
 const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
-const CLIENTS: [&str; 7] =
-    ["last-release", "s3-server", "go-clients", "java-client", "java-tools", "node-client", "python-client"];
+const CLIENTS: [&str; 8] = [
+    "last-release",
+    "release-0.2.0",
+    "s3-server",
+    "go-clients",
+    "java-client",
+    "java-tools",
+    "node-client",
+    "python-client",
+];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {

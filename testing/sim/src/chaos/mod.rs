@@ -102,8 +102,12 @@ fn draw_setup(seed: u64) -> Setup {
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
         has_object_store: seed % 3 == 1,
-        // These begin as the last release, and may be upgraded amid the faults.
-        versions: if seed % 4 == 3 { Versions::FIRST } else { Versions::SUPPORTED },
+        // Some begin as an earlier release, and may be upgraded amid the faults.
+        versions: match (seed % 4, seed % 7) {
+            (3, _) => Versions::FIRST,
+            (_, 0) => Versions::SECOND,
+            _ => Versions::SUPPORTED,
+        },
     }
 }
 
