@@ -142,7 +142,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md),
   [young-gap](young-gap.md).
 
-## Partly fixed (17)
+## Partly fixed (16)
 
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
@@ -150,12 +150,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md),
-  [proposed-without-controller](proposed-without-controller.md), [rare-seeds-stall](rare-seeds-stall.md),
-  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
-  [unlisted-client-waits](unlisted-client-waits.md).
+  [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
+  [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (1)
+## Tried without success (2)
 
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -164,25 +164,147 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (8)
+## There was no time for these (149)
 
-- **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md).
-- **Crashes and hangs:** [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [no-controller-unexplained](no-controller-unexplained.md).
-- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
-- **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
+- **Lost data:** [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
+  [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
+  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [comma-shortens-retention](comma-shortens-retention.md),
+  [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
+  [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
+  [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
+  [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
+  [drill-deletes-production-objects](drill-deletes-production-objects.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
+  [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
+  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
+  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
+  [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
+  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
+  [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
+  [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md),
+  [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
+  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
+  [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
+  [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
+  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
+  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
+  [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
+  [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
+  [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
+  [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
+  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md),
+  [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
+  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md),
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md).
+- **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
+  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
+  [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
+  [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
+  [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
+  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
+  [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
+  [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
+  [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
+  [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
+  [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md),
+  [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
+  [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
+  [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
+  [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
+  [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
+  [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
+  [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
+  [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
+  [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
+  [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
+  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
+  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
+  [two-survivors-take-over](two-survivors-take-over.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
+- **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
+  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
+  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+  [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
+  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
+  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
+  [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
+  [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
+  [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
+  [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
+  [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
+  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
+  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
+  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md).
+- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md),
+  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
+  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
+  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
+  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
+  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md),
+  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+- **Other broken promises:** [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
+  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
+  [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
+  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
+  [concurrent-changes-are-refused](concurrent-changes-are-refused.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
+  [erasure-skips-objects](erasure-skips-objects.md),
+  [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
+  [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
+  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
+  [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
+  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
+  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
+  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
+  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
+  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
+  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
+  [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## Limits that no broker can lift (16)
+## No test shows these yet (29)
 
-- **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [lone-voter-forks](lone-voter-forks.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
-- **Crashes and hangs:** [librdkafka-deadlock](librdkafka-deadlock.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md).
-- **Security holes:** [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md).
-- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md), [sometimes-in-time](sometimes-in-time.md),
-  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
+- **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md).
+- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
+  [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+- **Crashes and hangs:** [half-deaf-voter](half-deaf-voter.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
+  [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
+  [flood-sidelines-a-broker](flood-sidelines-a-broker.md), [old-password-after-a-crash](old-password-after-a-crash.md),
+  [seal-can-be-forged](seal-can-be-forged.md).
+- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [innocent-connections-are-closed](innocent-connections-are-closed.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
+  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),
+  [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md), [wrong-advice](wrong-advice.md).
+
+## Limits that no broker can lift (7)
+
+- **Lost data:** [lone-voter-forks](lone-voter-forks.md), [rollback-unseen](rollback-unseen.md).
+- **Wrong answers:** [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
+- **Crashes and hangs:** [librdkafka-deadlock](librdkafka-deadlock.md).
+- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
 ## Not bugs (3)
 

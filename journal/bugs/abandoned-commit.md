@@ -1,8 +1,12 @@
 # abandoned-commit
 
-**Status:** limit. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
 **What is left:** A commit of offsets that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
+
+**Met:** in rare faults.
+
+**Test:** `timed-out-commit-of-librdkafka-undoes-a-later-one`.
 
 **Found by:** the storm. An independent check of the first fix found what that left.
 
@@ -46,3 +50,5 @@ excuses an offset that goes back to an unanswered commit. `operators::so_is_a_co
   Outsiders of one client id that commit different positions of the same partition in turn wait each time.
 - The wait can itself put a commit behind one that was sent later over another connection, while both were unanswered. An independent check saw that once, with raw requests. It also saw a close go unnoticed behind 300 KB of requests.
 - An offset takes 48 bytes more memory, which the limits on groups do not count.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

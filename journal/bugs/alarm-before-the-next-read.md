@@ -2,9 +2,11 @@
 
 **Status:** open, no time. **Kind:** B.
 
-**What is left:** If the reads of a partition's only copy fail for a little under 10 s, a loss alarm can say that it cannot be read, just after the disk is well again. Nothing is lost, and an event then says that the damage is gone. Acknowledge the alarm. It has no test.
+**What is left:** If the reads of a partition's only copy fail for a little under 10 s, a loss alarm can say that it cannot be read, just after the disk is well again. Nothing is lost, and an event then says that the damage is gone. Acknowledge the alarm.
 
 **Met:** in one fault.
+
+**Test:** `loss-alarm-comes-after-the-disk-is-well`.
 
 **Found by:** seed 210060288 at `11325419`.
 

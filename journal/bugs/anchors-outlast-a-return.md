@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `a_voter_that_returns_stands_in_for_an_anchor_at_once`.
+
 **Found by:** not recorded.
 
 [Anchors](../needless-stops.md) let two voters of three survive a power cut while the third is down. By [the argument for heirs](../heirs.md#what-no-rule-can-do), the third may then decide nothing with just one of them, until both know that it may.

@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `a_coordinator_takes_over_no_more_groups_than_it_has_room_for`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 [request-costs](../request-costs.md) lists what is counted. A coordinator that is past its limit used to let no group grow. It now lets [those of modest users](shared-limits-used-up.md) grow. Nothing was built against the loading itself, for these reasons.

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `broken_hook_stops_brokers`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 A broker is admitted only once it holds its address, so that clients are never sent to an heir ([floating-addresses](../floating-addresses.md)). No fix was tried in code.

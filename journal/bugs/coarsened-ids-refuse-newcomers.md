@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `a_new_producer_can_begin_although_ids_were_coarsened`.
+
 **Found by:** an independent check, which asked that this price of a fix be listed as a bug.
 
 This is the price of [never storing an evicted producer's retry](evicted-retry-stored-twice.md), and that entry says what it takes. An independent check asked for it to be listed as a bug, since without logins one forger can bring it about, and no operator can end it.

@@ -1,8 +1,12 @@
 # cut-off-broker-keeps-acls
 
-**Status:** limit. **Kind:** D.
+**Status:** open, no time. **Kind:** D.
 
 **What is left:** A broker that is cut off from the controller goes on admitting users, and serving them, by passwords and ACLs that were taken back meanwhile. The answer to such a change names the brokers that have not heard of it: stop those. `writes.need.controller` stops their writes.
+
+**Met:** in one fault.
+
+**Test:** `cut_off_broker_keeps_acls`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -20,3 +24,5 @@ and would let one dead broker block it. The promise is that a change holds on a 
 must not fail every such change. So it is an error only if a named broker may still serve records. `revocations.rs` (scripts) and the cases `old-password-behind-a-cut` and `right-is-removed-behind-a-cut` show it.
 
 `open_bugs::cut_off_broker_keeps_acls` plays the second run, and is expected to fail.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `demoted_leader_keeps_it`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Only the leader can show that the restarted replica holds every acknowledged write ([useless-brokers](../useless-brokers.md)). It does so whenever the two have a link and its data thread runs.

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `hung-log-keeps-a-deleted-batch`.
+
 **Found by:** seed 210061558 at `11325419`.
 
 The WAL hung for the broker's first 24.7 s. It led a single copy from 3.9 s, and lost it at 7.7 s. At 28.7 s the audit cut the power of a copy of its disk, and let that run until the deadline.

@@ -6,6 +6,8 @@
 
 **Met:** in overload.
 
+**Test:** `nor_is_one_that_the_disks_need_seconds_for`.
+
 **Found by:** a trial of a flood, before the survey of `a6a1108` listed it.
 
 **How it showed.** Producers were refused 2,500 times for too few replicas ([fairness](../fairness.md)). That run has not been repeated.

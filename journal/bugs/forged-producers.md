@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `without_logins_a_forged_flood_gets_no_new_producer_refused`.
+
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
 A writer forged 250,000 producer ids, dated 50 minutes ahead, and ten of ten new honest producers were then refused in that partition. The bounds on evicted producers took ids and dates at their word.

@@ -1,8 +1,12 @@
 # forgotten-history-serves-leftovers
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
 **What is left:** If a tiered partition has lost every disk, and the store also loses an object at a change of leader, the older objects are called missing until it is put back. If an earlier override gave up an upload with that object's very end, total size and greatest timestamp, that upload is served for it.
+
+**Met:** in rare faults.
+
+**Test:** `one-lost-object-hides-all-before-it`.
 
 **Found by:** reading, while mending [leftovers-hide-an-object](leftovers-hide-an-object.md).
 
@@ -29,3 +33,5 @@ Both need the loss of every disk, so that only the metadata's numbers and the st
   The lost object's size is free, so all that is left is the same. X is not served, the alarm names 0 to 19, and X stays until retention takes Z.
 - The store has X, and Z counts on from it. In one history X was recorded. In the other it was given up, and the store has lost an object with the same end, total size and greatest timestamp.
   The first is what every loss of all disks leaves, so X is served. If both twins are there, neither is served until the one that was given up is taken out.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

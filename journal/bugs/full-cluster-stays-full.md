@@ -6,6 +6,8 @@
 
 **Met:** in overload.
 
+**Test:** `full_disks_that_keep_no_reserve_can_be_freed`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Deleting needs a little room, which a reserved file gives only where shortening a file frees its blocks at once ([full-disks](../full-disks.md#limits)).

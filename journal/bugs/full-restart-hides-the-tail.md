@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `the_end_is_known_although_both_restart_with_a_write_that_b_has_no_room_for`.
+
 **Found by:** the simulator's seeds, as [room](../room.md#the-overhang) tells, though the limit was known before.
 
 A leader cuts writes that a needed follower has no room for. If both restart before that, those writes are neither cut nor served ([room](../room.md#the-overhang)).

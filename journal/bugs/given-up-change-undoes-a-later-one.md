@@ -1,8 +1,12 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
 **What is left:** A change or a deletion that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on.
+
+**Met:** in rare faults.
+
+**Test:** `timed-out-retention-of-librdkafka-undoes-a-later-one`.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
@@ -46,3 +50,5 @@ A client that leaves so many answers unread that its kernel takes no more gets R
 
 **Why the rest stays.** A request that arrives late, on a connection that stays open, differs in nothing from one that has just been sent. A proxy acknowledges what its client never gets. A request with no answer before it has nothing to be acknowledged.
 Without the margin of a second, a client's own last change could pass for a later one.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `a_scram_guesser_gains_nothing_by_more_connections`, `a_recorded_letter_confirms_no_guess_of_the_secret`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 ## SCRAM guesses

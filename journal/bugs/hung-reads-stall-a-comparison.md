@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `so_does_one_that_has_restarted_since`.
+
 **Found by:** reading [the comparison of logs](../histories.md#comparing-on-a-disk-whose-reads-hang).
 
 A log keeps the fingerprints of the uncommitted batches that it evicts, but only in memory. We tried a partition of two copies with hung reads on one, at 12 moments amid a write for each row.

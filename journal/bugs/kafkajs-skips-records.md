@@ -1,8 +1,12 @@
 # kafkajs-skips-records
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
 **What is left:** KafkaJS 2.2.4 can confirm a `send()` to several partitions although no broker accepted some of its records. Write to one partition in each call.
+
+**Met:** in one fault.
+
+**Test:** `kafkajs-loses-records-in-a-rolling-restart`.
 
 **Found by:** an independent check of `cfeff3c`.
 
@@ -11,3 +15,5 @@ refuses. The retry finds that all its partitions are at a broker that has answer
 
 **The client is at fault.** The only answer that any broker gave about those records was an error, and the new leader never saw them. Three rolling restarts lost 4, 6 and 6 confirmed records on Shoal, and 2, 4 and 4 on Kafka 4.4.
 One partition for each call lost nothing in eleven soaks.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

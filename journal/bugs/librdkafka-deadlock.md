@@ -4,6 +4,10 @@
 
 **What is left:** A librdkafka consumer can deadlock when a fenced broker leaves Metadata while the consumer is asking it where an epoch ended. Watch for a consumer that sends no statistics, and restart it. The case `librdkafka-deadlock` is expected to fail.
 
+**Met:** in one fault.
+
+**Test:** `librdkafka-deadlock`.
+
 **Found by:** the audit, before the survey of `a6a1108` listed it.
 
 The deadlock is inside that client, and [independent-check](../independent-check.md) tells how it was found. The case brings it about in 14 to 17 consumers of 20, by pausing one of the client's

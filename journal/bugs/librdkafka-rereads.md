@@ -4,6 +4,10 @@
 
 **What is left:** Two races inside librdkafka (2.16.2) can give a consumer records again after a rebalance: its last record, or a partition from its start if the group had no committed offset when that member first got it. Nothing is lost. Commit a starting offset before the group's first member joins, which avoids the second. The case `librdkafka-rereads` is expected to fail.
 
+**Met:** in one fault.
+
+**Test:** `librdkafka-rereads`.
+
 **Found by:** a run of the tests.
 
 Two of about 700 runs of `groups::a_consumer_group_rebalances_through_the_loss_of_its_coordinator`, made 48 or 64 at a time, failed on what a member read.

@@ -4,6 +4,10 @@
 
 **What is left:** A device that is put back to when its broker knew of no other, and whose `--join` names no other either, serves as a cluster of one if it has rebooted and no member reaches it. `a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters` shows it.
 
+**Met:** in rare faults.
+
+**Test:** `a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters`.
+
 **The two histories.** In one, a cluster of one loses power and restarts. In the other it grows, its device is put back, and it restarts with the flags of a cluster of one, out of the others' reach. Disk, flags, memory and messages are equal, and the first must serve.
 
 **Found by:** not recorded.

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `writes_go_on_by_themselves_when_one_disk_is_wiped_and_the_other_is_damaged`.
+
 **Found by:** an independent check of [the mend](../mending.md).
 
 An independent check of [the mend](../mending.md) found this. The leader cannot send the damaged batch. The only way out was DeleteRecords, which cost all earlier records too, and is refused for a topic that is only compacted.

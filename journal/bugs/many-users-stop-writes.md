@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `nor_do_they_with_short_requests_that_take_long`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 Each user's long requests could take a quarter of the data thread, so four users filled each other's pauses, and replication waited for a long request in every turn.

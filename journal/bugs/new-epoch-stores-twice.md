@@ -4,6 +4,10 @@
 
 **What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `enable.gapless.guarantee`.
 
+**Met:** in rare faults.
+
+**Test:** `stored-again-in-a-new-epoch`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 When one of its records times out, a client takes a new epoch, and sends what is unacknowledged again from sequence 0. Some of that may be

@@ -7,6 +7,8 @@ The case of this name is expected to fail.
 
 **Met:** under attack.
 
+**Test:** `newcomer-waits-behind-a-flood`.
+
 **Found by:** an independent check of the promises, at `4cce615`.
 
 **How it showed.** The storms 940601 and 910612 failed `writes_go_on_through_restarts_and_attacks` at a load average of 200, as 910601 had at `d6bdc8e`. Their probes connect anew for each write. Some of the gaps were the prober's own pauses, and eleven in 910612 are only partly explained.

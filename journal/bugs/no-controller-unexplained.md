@@ -6,6 +6,8 @@
 
 **Met:** in overload.
 
+**Test:** `voters_whose_turns_take_seconds_give_word_of_a_controller`.
+
 **Found by:** a run of 1,000 brokers, before the survey of `a6a1108` listed it.
 
 Two causes of such waits were found and mended afterwards ([starved-voters](../starved-voters.md)). That run was not repeated, so we do not know that they were its causes. No further fix was tried.

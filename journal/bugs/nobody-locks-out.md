@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `nor_does_a_flood_from_more_addresses_than_there_are_places`.
+
 **Found by:** not recorded. The survey of `a6a1108` lists it as reported of later work.
 
 A user without rights filled a broker with idle connections, and strangers that connected over and over then pushed out every login. At the limit, strangers evicted each other whatever their address.

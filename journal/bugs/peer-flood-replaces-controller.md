@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `nor_is_one_with_which_there_is_no_standing_connection`.
+
 **Found by:** a run of the fault tests. The survey of `a6a1108` lists it as reported of later work.
 
 It was seen in one of 16 runs of the fault test, on a machine that was far short of cores ([scheduler](../scheduler.md#a-second-round)).

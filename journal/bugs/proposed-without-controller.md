@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write`.
+
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
 Without a controller, a follower that was out of sync caught up and then died. No write was taken for all 25 s of the case, though the whole in-sync set answered. The leader had proposed it, and had to wait for it until

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `power-cut-beside-silent-voter`, `a_voter_survives_a_power_cut_while_another_is_silent`.
+
 **Found by:** the developers, as what remains of [crash-beside-silent-voter](crash-beside-silent-voter.md) and three like it.
 
 This is what remains of [crash-beside-silent-voter](crash-beside-silent-voter.md), [anchors-window](anchors-window.md), [two-clean-stops](two-clean-stops.md) and [stop-during-change-of-voters](stop-during-change-of-voters.md): their stories, with a

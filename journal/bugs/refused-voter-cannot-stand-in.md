@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 A refused knock is taken for a process that has exited, and the quorum then rests on the other voters ([needless-stops](../needless-stops.md)).

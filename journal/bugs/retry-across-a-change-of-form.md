@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `and_if_it_has_left_a_codec`.
+
 **Found by:** the simulator's seeds 1793 and 1804, at `7e40948e`.
 
 Once its original is gone, a retry is told by its checksum. But that is of the batch as it was stored, and the retry was first given the topic's present codec and timestamps.

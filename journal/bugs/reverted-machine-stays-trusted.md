@@ -1,8 +1,12 @@
 # reverted-machine-stays-trusted
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
 **What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
+
+**Met:** in rare faults.
+
+**Test:** `a_reverted_machine_is_noticed_though_every_witness_has_restarted`.
 
 **Found by:** the survey of `a6a1108`, by reading.
 
@@ -32,3 +36,5 @@ If no third broker has heard of that write, all that run are in the same state i
 store something before each acknowledgement would make every write depend on the controller, which P29 rules out.
 
 A reverted machine's monotonic clock has lost time, which others could notice. But so has that of a machine that was only paused, and the requirements demand that a stall of 2 s moves no leader, while a snapshot can be put back in less.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

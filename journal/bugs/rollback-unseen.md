@@ -4,6 +4,10 @@
 
 **What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 21 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` shows it.
 
+**Met:** in rare faults.
+
+**Test:** `every-disk-goes-back`, `a_rollback_of_every_copy_raises_an_alarm`.
+
 **What is fixed.** Folders that are restored by copying [wait for `shoal adopt`](../copied-folders.md), which raises the alarm. The case `every-folder-is-restored-by-copying` holds. For devices, the two histories follow.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.

@@ -6,6 +6,8 @@
 
 **Met:** under attack.
 
+**Test:** `many_groups_leave_room_for_a_small_one`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 The limits on fetch sessions, on admin requests and on groups were for the whole broker, and the controller took admin requests in the order of their arrival.

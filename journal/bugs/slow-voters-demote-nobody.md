@@ -6,6 +6,8 @@
 
 **Met:** in overload.
 
+**Test:** `slow_voters_demote_nobody`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 **How it showed.** With every turn of the voters taking 350 to 700 ms, a broker that had lost power was never fenced, and one whose journal hung was never demoted.

@@ -1,8 +1,10 @@
 # sometimes-in-time
 
-**Status:** limit. **Kind:** E.
+**Status:** open, not reproduced. **Kind:** E.
 
 **What is left:** A broker that stalls again and again for up to 2 s, with breaks of more than 150 ms, is judged only against its peers, since a stall of 2 s must move no leader. Drain it.
+
+**Met:** in one fault.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

@@ -6,6 +6,8 @@
 
 **Met:** in overload.
 
+**Test:** `starved_failover_is_late`.
+
 **Found by:** a run of the tests.
 
 **How it showed.** The fault test `a_broker_that_sends_but_cannot_hear_is_replaced_within_six_seconds` failed two runs of the suite beside other work, with 7.0 and 8.4 s.

@@ -4,6 +4,10 @@
 
 **What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/stock-clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
 
+**Met:** in one fault.
+
+**Test:** `stock-clients-wait-a-minute`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 A machine without power sends no reset. A client that has written a request to it waits on that socket until its own time-out, and Kafka's protocol gives no other broker a way to interrupt it.

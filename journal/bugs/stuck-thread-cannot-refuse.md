@@ -1,8 +1,12 @@
 # stuck-thread-cannot-refuse
 
-**Status:** limit. **Kind:** C.
+**Status:** open, no time. **Kind:** C.
 
 **What is left:** A broker whose data thread is stuck sends no Kafka error. Its clients' connections are closed once it has been fenced, after about 4 s, and without a controller they wait for their own time-outs. Nothing is lost. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
+
+**Met:** in one fault.
+
+**Test:** `stuck-leader-gives-no-error`, `stuck_thread_cannot_refuse`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -24,3 +28,5 @@ A broker that has none only logs a warning.
 
 **Why this is a limit.** In any broker some thread is the last to handle an answer before the socket, and a fault that stops any one thread can stop that one. A second thread for refusals would only be another that can stick,
 and could write nothing while the first may be amid an answer. A client retries after the hang-up as it would after the error, and it comes within the same 5 s. Without a controller there is no other leader to retry at, and that takes a second fault.
+
+This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.

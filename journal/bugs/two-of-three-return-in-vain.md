@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `two-of-three-return-in-vain`, `two_of_three_return_in_vain`.
+
 **Found by:** an independent check of the promises.
 
 With half a second between the deaths it showed in three runs of three, and with all three killed at once in five of ten.

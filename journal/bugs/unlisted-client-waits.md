@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `unlisted-client-waits`.
+
 **Found by:** a run of the tests.
 
 A quiet Java producer in `stock_clients` once waited 38 s, while brokers' turns took up to 400 ms. We take it that it had just connected. The kernel acknowledges a newcomer's first request at once, but the

@@ -6,6 +6,8 @@
 
 **Met:** in rare faults.
 
+**Test:** `wiped_plus_dead_stops`.
+
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
 One replica is dead, one has an empty disk, and the third has restarted. The third may have an old disk, and nobody who is up can say. The requirements rule that promise 5 wins here, so the partition waits, says for whom, and offers `shoal force-leader`

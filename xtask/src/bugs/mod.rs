@@ -1,9 +1,12 @@
-//! Writes the index of bugs and the page of known issues from the heads of the bugs' own entries, so that
-//! the three cannot disagree.
+//! Writes the index of bugs and both lists of known issues from the heads of the bugs' own entries, so that
+//! they cannot disagree.
+
+#[cfg(test)]
+mod tests;
 
 use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 
@@ -17,13 +20,16 @@ const KINDS: [(&str, &str); 5] = [
     ("D", "Security holes"),
     ("E", "Other broken promises"),
 ];
+/// The status of a bug that was read in the code, or seen in a run that cannot be repeated.
+const UNSHOWN: &str = "open, not reproduced";
 /// The status in an entry, and its heading in the index.
-const STATUSES: [(&str, &str); 7] = [
+const STATUSES: [(&str, &str); 8] = [
     ("fixed", "Fixed"),
     ("partly fixed", "Partly fixed"),
     ("open, tried", "Tried without success"),
     ("no fix possible", "No fix is possible"),
     ("open, no time", "There was no time for these"),
+    (UNSHOWN, "No test shows these yet"),
     ("limit", "Limits that no broker can lift"),
     ("not a bug", "Not bugs"),
 ];
@@ -51,6 +57,8 @@ struct Bug {
 struct Left {
     what: String,
     occasion: &'static str,
+    /// Cases and Rust tests, each of which is expected to fail.
+    tests: Vec<String>,
 }
 
 impl Left {
@@ -60,11 +68,26 @@ impl Left {
         ensure!(!what.is_empty(), "what is left needs a sentence that names no test");
         let known = OCCASIONS.map(|it| it.0);
         let occasion = known.into_iter().find(|it| met.starts_with(it));
-        Ok(Self { what, occasion: occasion.with_context(|| format!("it is met in one of {known:?}"))? })
+        let occasion = occasion.with_context(|| format!("it is met in one of {known:?}"))?;
+        let quoted = paragraph(entry, "\n**Test:** ").unwrap_or_default().split('`').skip(1).step_by(2);
+        Ok(Self { what, occasion, tests: quoted.map(String::from).collect() })
     }
 }
 
 pub fn list() -> Result<()> {
+    pages(&read_all()?)?.into_iter().try_for_each(|(path, text)| Ok(fs::write(path, text)?))
+}
+
+/// Each file that lists bugs, and the text that it should have.
+fn pages(bugs: &[Bug]) -> Result<[(PathBuf, String); 3]> {
+    Ok([
+        replaced("journal/bugs/README.md", "## Fixed", &index(bugs)?)?,
+        replaced("docs/known-issues.md", "## ", &known_issues(bugs)?)?,
+        replaced("README.md", "### ", &worst_first(bugs)?)?,
+    ])
+}
+
+fn read_all() -> Result<Vec<Bug>> {
     let mut bugs = Vec::new();
     for file in fs::read_dir(root().join("journal/bugs"))? {
         let path = file?.path();
@@ -75,8 +98,7 @@ pub fn list() -> Result<()> {
         bugs.push(Bug::read(name, &fs::read_to_string(&path)?).with_context(|| format!("in {path:?}"))?);
     }
     bugs.sort_by(|a, b| a.name.cmp(&b.name));
-    replace(&root().join("journal/bugs/README.md"), "## Fixed", &index(&bugs)?)?;
-    replace(&root().join("docs/known-issues.md"), "## ", &known_issues(&bugs)?)
+    Ok(bugs)
 }
 
 impl Bug {
@@ -88,7 +110,8 @@ impl Bug {
         let (kind, _) =
             KINDS.into_iter().find(|it| kinds.starts_with(it.0)).context("the kind is unknown")?;
         let left = match status {
-            "fixed" | "limit" | "not a bug" => None,
+            "fixed" | "not a bug" => None,
+            "limit" if kind > "B" && !entry.contains("**Met:** ") => None,
             _ => Some(Left::read(entry)?),
         };
         Ok(Self { name: name.into(), status, kind, left })
@@ -152,9 +175,28 @@ fn known_issues(bugs: &[Bug]) -> Result<String> {
     Ok(sections.join("\n"))
 }
 
-/// Replaces a file from the first heading that begins with `from`.
-fn replace(path: &Path, from: &str, part: &str) -> Result<()> {
-    let old = fs::read_to_string(path)?;
+/// For the README: one sentence for each bug, the worst first, and within one kind the likeliest.
+fn worst_first(bugs: &[Bug]) -> Result<String> {
+    let mut sections = Vec::new();
+    for (kind, heading) in KINDS {
+        let of_kind = bugs.iter().filter(|bug| bug.kind == kind);
+        let mut open = Vec::from_iter(of_kind.filter_map(|bug| Some((&bug.name, bug.left.as_ref()?))));
+        open.sort_by_key(|(_, left)| OCCASIONS.iter().position(|it| it.0 == left.occasion));
+        let mut section = format!("### {heading} ({})\n\n", open.len());
+        for (name, left) in open {
+            let sentence = left.what.split_inclusive(". ").next().unwrap_or_default().trim_end();
+            let dagger = if left.tests.is_empty() { " †" } else { "" };
+            writeln!(section, "- {sentence} ([{name}](journal/bugs/{name}.md){dagger})")?;
+        }
+        sections.push(section);
+    }
+    Ok(sections.join("\n"))
+}
+
+/// A file's text, with `part` in place of all from the first heading that begins with `from`.
+fn replaced(file: &str, from: &str, part: &str) -> Result<(PathBuf, String)> {
+    let path = root().join(file);
+    let old = fs::read_to_string(&path)?;
     let (kept, _) = old.split_once(from).with_context(|| format!("{path:?} lacks `{from}`"))?;
-    Ok(fs::write(path, [kept, part].concat())?)
+    Ok((path, [kept, part].concat()))
 }

@@ -1,0 +1,19 @@
+# backup-overlooks-a-compacted-topics-loss
+
+**Status:** open, no time. **Kind:** A.
+
+**What is left:** A backup does not notice that a compacted topic has lost records, and `--keep` then deletes their last copy.
+
+**Met:** in one fault.
+
+**Test:** `backup-overlooks-a-compacted-topics-loss`.
+
+**Found by:** an independent check of 0.3.0.
+
+- `backup-overlooks-a-compacted-topics-loss`: N78. The only disk of a compacted topic is lost, and a leader is forced. In the control the topic is not compacted. On 0.3.0 it says: "the cluster has lost 100 records of the last backup, and the next says: Copied 72 B in 75.7ms. Backup 2-6c15e6ab holds 72 B in 1 partition. Deleted 1 older backup."
+
+**Cause.** `begin_logs` starts a compacted topic afresh, so nothing is compared with the last backup.
+
+**Fix.** Keep the last end and digest for the comparison.
+
+No fix has been tried.

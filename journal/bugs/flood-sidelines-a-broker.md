@@ -1,0 +1,13 @@
+# flood-sidelines-a-broker
+
+**Status:** open, not reproduced. **Kind:** D.
+
+**What is left:** On busy cores, a flood can get a broker demoted, and make others' writes wait for many seconds.
+
+**Met:** under attack.
+
+**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+
+**Cause:** On busy cores a flood still gets a broker sidelined. A user with rights made another's write wait 18 s. P89 is broken, and both entries say "fixed".
+
+**A fix to try:** Leave a flood's time out of a broker's lateness.

@@ -1,0 +1,17 @@
+# restore-lets-a-producer-make-its-topic
+
+**Status:** open, no time. **Kind:** E.
+
+**What is left:** With `auto.create.topics.enable`, a producer can make a topic before the restore does, which then fails.
+
+**Met:** in one fault.
+
+**Test:** `restore-lets-a-producer-make-its-topic`.
+
+**Found by:** an independent check of 0.3.0.
+
+- `restore-lets-a-producer-make-its-topic`: N75, M7. The old cluster made topics on first use. Its producer is already trying the new one. The control lacks that setting. On 0.3.0 it says: "20 writes are taken from offset 0 on, and the restore says: error: topic trips exists here already, and is no copy: delete it here, or add --exclude trips"
+
+**Cause.** `Store::restore` writes the settings before it makes the topics. **Fix.** Write that setting last.
+
+No fix has been tried.

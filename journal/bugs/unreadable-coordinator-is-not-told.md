@@ -1,0 +1,11 @@
+# unreadable-coordinator-is-not-told
+
+**Status:** open, not reproduced. **Kind:** B.
+
+**What is left:** A coordinator that cannot read its log says so in one line of the log, and not in the status.
+
+**Met:** in rare faults.
+
+**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+
+**Cause:** `sift` in `storage/src/compaction/mod.rs`; `load` in `coordinator/src/runtime.rs`. Errors of decoding are swallowed. Such a batch stays while its tombstones go (P53). An unreadable coordinator logs one line, and the status is not told (P75).
