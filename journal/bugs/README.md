@@ -164,11 +164,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (149)
+## There was no time for these (151)
 
 - **Lost data:** [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [comma-shortens-retention](comma-shortens-retention.md),
+  [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
@@ -209,6 +210,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),

@@ -102,6 +102,11 @@ fn fetch_clients() -> Result<()> {
     let mut go = Command::new("go");
     go.current_dir(tests.join("clients/go")).args(["build", "-buildvcs=false", "-o"]);
     go.arg(target.join("go-clients/")).arg("./...");
+    // The cases build these where there is no network.
+    for module in ["in_rack", "traced"] {
+        let folder = root().join("lab/cases/programs/stock").join(module);
+        run(Command::new("go").args(["mod", "download"]).current_dir(folder))?;
+    }
     thread::scope(|scope| {
         let built = scope.spawn(|| run(&mut go).and_then(|()| fetch_s3_server()));
         for (list, folder, fetch) in wanted {

@@ -12,7 +12,7 @@ impl Version {
     pub const FIRST: Self = Self(9);
     /// It brings transactions, tiered topics and mirrored topics.
     pub const SECOND: Self = Self(10);
-    /// It brings what the brokers must remember in order to refuse acts that would destroy data.
+    /// For whatever release 0.3.0 cannot read.
     pub const THIRD: Self = Self(11);
     /// Its name among the features of Kafka's protocol.
     pub const FEATURE: &str = "shoal.version";
