@@ -3,20 +3,21 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (326)
+## Fixed (328)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-from-when-alone](backup-from-when-alone.md), [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md),
   [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
-  [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [commit-to-old-topic](commit-to-old-topic.md),
-  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
-  [crossed-list-changes](crossed-list-changes.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md),
-  [damage-destroys-the-rest](damage-destroys-the-rest.md), [damage-outlives-its-record](damage-outlives-its-record.md),
-  [damaged-single-copy](damaged-single-copy.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
-  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
-  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
-  [file-system-reports-corruption](file-system-reports-corruption.md), [force-takes-the-shorter](force-takes-the-shorter.md),
-  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
+  [commit-to-old-topic](commit-to-old-topic.md), [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md),
+  [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md), [crossed-list-changes](crossed-list-changes.md),
+  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
+  [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
+  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
+  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
+  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
+  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
+  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
@@ -85,7 +86,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
-  [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
+  [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md),
+  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
   [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
@@ -164,11 +166,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (151)
+## There was no time for these (149)
 
 - **Lost data:** [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
-  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [comma-shortens-retention](comma-shortens-retention.md),
+  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
@@ -239,7 +241,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
-  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
