@@ -1,21 +1,15 @@
 # kafkajs-cannot-commit-at-a-new-coordinator
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** KafkaJS cannot commit a transaction whose coordinator has moved, as in a rolling restart.
-
-**Met:** in one fault.
-
-**Test:** `kafkajs-cannot-commit-at-a-new-coordinator`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `kafkajs-cannot-commit-at-a-new-coordinator`: X7. KafkaJS has a transaction open while its coordinator is stopped cleanly. It writes on, and commits 5 s later. On 0.3.0 it says: "its commit fails with `KafkaJSConnectionClosedError: Closed connection`"
+**How it showed.** In `kafkajs-cannot-commit-at-a-new-coordinator` a commit fails with "Closed connection" after a clean stop of one broker.
 
-**Cause.** `Shard::resume` and `check_connection` (`transactions/src/shard.rs`) close any connection that is older than the coordinator's term. KafkaJS uses the one that it already has to that broker.
+**The cause.** A new coordinator closed every older connection that brought a producer's request, and KafkaJS repeats none after a close.
 
-**Fix.** Probe such a connection, as `api/src/fence.rs` does, and close it only if the probe fails.
+**The fix.** A client that has KafkaJS's version of the request, and has not named its software, is probed instead. All others are still closed, since that holds at a proxy too.
 
-**Also, not tried.** `Hosted::restore` does the same to TxnOffsetCommit, even if no transaction was open at the move. KafkaJS does not repeat that after a close either.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
 
-No fix has been tried.
+**The cost.** KafkaJS may wait 500 ms after a move. Its late request is now obeyed after a move if a proxy keeps the socket open for longer than that.

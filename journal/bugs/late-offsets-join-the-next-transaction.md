@@ -1,19 +1,18 @@
 # late-offsets-join-the-next-transaction
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** Delayed offsets of an aborted transaction can count with the next one, so work is skipped.
-
-**Met:** in one fault.
-
-**Test:** `late-offsets-join-the-next-transaction`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `late-offsets-join-the-next-transaction`: The old flow. A TxnOffsetCommit is given up, and its transaction aborted. It arrives in the next one, before that one's own. On 0.3.0 it says: "the aborted transaction's offset 50 is committed"
+**How it showed.** In `late-offsets-join-the-next-transaction` a TxnOffsetCommit of the explicit flow is given up, and its transaction aborted. It arrives in the next one, and counts.
 
-**Cause:** Three late requests end or join the wrong transaction: one whose proxy connects late, a late TxnOffsetCommit, and a write after an abort with no new epoch. Aborted records or offsets then count. librdkafka has only this flow, and is open to the first two. X2, X3, X6.
+**The cause.** The group's coordinator went only by the order of connections, and had seen no newer one.
 
-**A fix to try:** Use the probe of `crates/api/src/fence.rs` for a transaction's first TxnOffsetCommit and first write on a connection: a closed socket fails it. Fence the epoch at an abort. Offer a setting that refuses this flow. The proxy's case may remain.
+**The fix.** It notes each abort. Offsets over an older connection then wait until their client is shown to be there (`crates/api/src/transactions/late.rs`). If the aborted transaction's offsets never came,
+that connection is closed instead, which holds at a proxy too. KafkaJS is only probed, since it repeats nothing after a close.
 
-No fix has been tried.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
+
+**The cost.** A round trip or a new connection after an abort, and a round trip if such a request is its connection's first.
+
+**What it does not cover.** A proxy that opens its connection for the late request after the abort. Nothing was tried against that.

@@ -1,20 +1,16 @@
 # late-offsets-undo-later-ones-of-their-transaction
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A delayed commit of offsets can undo those of a transaction whose records count, so an input is processed twice.
-
-**Met:** in one fault.
-
-**Test:** `late-offsets-undo-later-ones-of-their-transaction`, `late-plain-commit-drops-a-transactions-offsets`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `late-offsets-undo-later-ones-of-their-transaction`: X3. Java sends offsets 1, 2 and 3 in one transaction, each after its invoice. The packets with 2 are lost for a while, so the client closes that connection and sends 2 again over another. The first try arrives after 3. The group must end at 3. On 0.3.0 it says: "three invoices are committed, but the group's offset is 2"
-- `late-plain-commit-drops-a-transactions-offsets`: X3. A Java consumer commits its starting offset 0. The packets are lost for a while, so it closes that connection and commits over another. The first try arrives while a transaction holds offset 1. The group must end at 1. On 0.3.0 it says: "the invoice is committed, but the group's offset is 0"
+**How it showed.** Java gave a request up and repeated it, and the first try arrived later. In `late-offsets-undo-later-ones-of-their-transaction` it replaced later offsets of its transaction.
+In `late-plain-commit-drops-a-transactions-offsets` it was a plain commit, and dropped them. The records counted, and an input was billed twice.
 
-**Cause.** `Hosted::put` (`groups/src/hosted.rs`) skips `ProducerConnections::admit` if `has_own_epoch`. The epoch tells transactions apart, but not the requests of one. `Pending::add` then replaces the later offset.
+**The cause.** The implicit flow skipped the rule about connections, though an epoch does not order the requests of one transaction. And pending offsets had no fence.
 
-**Fix.** Use the rule about connections in both flows.
+**The fix.** Both flows have that rule. Pending offsets fence plain commits and deletions. A commit leaves them alone if it was overtaken, or was repeated over a newer connection.
 
-No fix has been tried.
+**The tests.** Both cases, and `crates/api/tests/api/transaction_coordinator/late.rs`.
+
+**The cost.** A plain commit that meets pending offsets may wait 500 ms for its client.

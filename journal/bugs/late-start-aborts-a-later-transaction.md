@@ -1,19 +1,15 @@
 # late-start-aborts-a-later-transaction
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** A delayed InitProducerId can fence the only producer of its id.
-
-**Met:** in one fault.
-
-**Test:** `late-start-aborts-a-later-transaction`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `late-start-aborts-a-later-transaction`: X6. The packets of a Java producer's InitProducerId are lost for a while, so it closes that connection and asks again over another. The first try arrives amid its third transaction, which must still commit. On 0.3.0 it says: "the only producer is told org.apache.kafka.common.errors.ProducerFencedException: There is a newer producer with the same transactionalId which fe"
+**How it showed.** In `late-start-aborts-a-later-transaction` an InitProducerId that Java had given up fences the only producer.
 
-**Cause.** `Shard::decide` does not look at the connection of `Question::Init`.
+**The cause.** Nothing looked at that request's connection.
 
-**Fix.** Remember when the last Init's connection was opened, and probe an Init that comes over an older one.
+**The fix.** Its client is probed if a producer has started over a newer connection, or the coordinator is newer than the connection.
 
-No fix has been tried.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
+
+**The cost.** Such a start may take 500 ms longer. A proxy that keeps the socket open for longer still passes the probe.

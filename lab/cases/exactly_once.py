@@ -187,6 +187,7 @@ def late_offsets_undo_later_ones_of_their_transaction(cluster):
         assert until(10, lambda: len(cluster.read("t")) == 3)
         (offset,) = until(10, lambda: stable_offset(keeper, group, "t"))
         return offset != 3 and f"three invoices are committed, but the group's offset is {offset}"
+    return "the commit of the only producer fails"
 
 
 @case
@@ -310,6 +311,7 @@ def late_plain_commit_drops_a_transactions_offsets(cluster):
         assert until(10, lambda: len(cluster.read("t")) == 1)
         (offset,) = until(10, lambda: stable_offset(keeper, "g", "t"))
         return offset != 1 and f"the invoice is committed, but the group's offset is {offset}"
+    return "the commit of the only producer fails"
 
 
 def commit_many(cluster, name, times):

@@ -82,6 +82,7 @@ struct Connection {
     /// It has asked for more than any new connection does.
     has_shown_purpose: bool,
     has_asked_for_versions: bool,
+    has_named_software: bool,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
@@ -134,6 +135,7 @@ impl Connections {
             is_misrouted: false,
             has_shown_purpose: false,
             has_asked_for_versions: false,
+            has_named_software: false,
             logged_in_as: None,
             limits: None,
             gaps: Gaps::default(),
@@ -185,6 +187,7 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, request);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
+        connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present.index);
@@ -251,6 +254,10 @@ impl Connections {
 
     pub fn has_asked_for_versions(&self, id: ConnectionId) -> bool {
         self.open.get(&id).is_some_and(|connection| connection.has_asked_for_versions)
+    }
+
+    pub fn has_named_software(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.has_named_software)
     }
 
     pub fn is_idle(&self, id: ConnectionId) -> bool {

@@ -11,10 +11,16 @@ use crate::admin::ReadIndexNeed;
 use crate::connections::Responder;
 use crate::data::Produce;
 use crate::security::Guarded;
+use crate::transactions::Step;
 
 /// The body of a request, which knows how to get itself answered.
 pub(crate) trait Handler: Guarded + Send {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
+
+    /// What it would do in this version, if it is a transactional producer's request to a coordinator.
+    fn step(&self, _version: i16) -> Option<Step<'_>> {
+        None
+    }
 
     /// In place of [`Self::handle`], at a broker that has no metadata yet. What is meant for a partition's leader is
     /// refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.

@@ -48,11 +48,11 @@ use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
-use crate::fence::Point;
+use crate::fence::{Point, Probe};
 use crate::groups::Groups;
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
-use crate::transactions::{OffsetPermits, Transactions};
+use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
@@ -191,6 +191,7 @@ impl Api {
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
         self.connections.give_up(connection);
+        self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
@@ -242,12 +243,14 @@ impl Api {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
         match probe {
-            Some(probe) => {
-                self.probed.insert(connection, (request.handler, to));
-                self.connections.probe(connection, probe);
-            }
+            Some(probe) => self.run_after(probe, request.handler, to),
             None => self.run(request.handler, Call { now, replicas, to }),
         }
+    }
+
+    fn run_after(&mut self, probe: Probe, handler: Box<dyn Handler>, to: Responder) {
+        self.connections.probe(to.connection, probe);
+        self.probed.insert(to.connection, (handler, to));
     }
 
     /// The connection's request, which has waited for a probe, goes on.
@@ -273,7 +276,11 @@ impl Api {
         let image = self.logins.unconfirmed.as_ref().unwrap_or(replicas.image());
         match handler.refusal(&to.rights, image, to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
-            None => handler.handle(self, Call { now, replicas, to }),
+            None => match self.passage(replicas.image(), &to, handler.step(to.header.version)) {
+                Passage::Free => handler.handle(self, Call { now, replicas, to }),
+                Passage::After(probe) => self.run_after(probe, handler, to),
+                Passage::Closed => self.connections.close(to, "its producer may have left it"),
+            },
         }
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.transactions.answer_at_once(connection, replicas.image(), &mut self.connections);
@@ -482,7 +489,7 @@ impl Api {
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
                     groups.handle_elected(now, replicas.image(), id);
-                    transactions.handle_elected(now, replicas.image(), id);
+                    transactions.handle_elected(now, replicas.image(), id, groups.tick());
                     self.participant.watch(now, id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);

@@ -37,9 +37,35 @@ impl FromStr for Position {
                 let age = duration(&typed[..typed.len() - "ago".len()])?;
                 Ok(Self::Time(Timestamp::now().checked_sub(age).unwrap_or(Timestamp::MIN)))
             }
+            _ if typed.contains('[') && typed.parse::<Timestamp>().is_err() => {
+                Err("give the zone as an offset, as in 2027-01-08T14:00+09:00".into())
+            }
             _ => time(typed).map(Self::Time).map_err(|_| format!("give {CHOICES}")),
         }
     }
+}
+
+/// Refuses a number that means one thing where a comma is the decimal point, and another where it parts the thousands.
+pub fn check_separators(typed: &str) -> Result<(), String> {
+    let (words, is_digit) = (Vec::from_iter(typed.split_whitespace()), |it: char| it.is_ascii_digit());
+    if words.windows(2).any(|pair| pair[0].ends_with(is_digit) && pair[1].starts_with(is_digit)) {
+        return Err("a space between digits could mark thousands or a second number; leave it out".into());
+    }
+    for number in typed.split(|it: char| !it.is_ascii_digit() && !matches!(it, ',' | '.')) {
+        let number = number.trim_matches(',');
+        let may_part_thousands = |(whole, rest): (&str, &str)| {
+            (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3
+        };
+        let sign = match number.split_once('.') {
+            _ if number.contains(',') => "comma",
+            Some(parts) if may_part_thousands(parts) => "point",
+            _ => continue,
+        };
+        return Err(format!(
+            "the {sign} in {number} could mark thousands or a fraction; write a whole number without it"
+        ));
+    }
+    Ok(())
 }
 
 /// A length of time, such as `30d`.
@@ -48,6 +74,7 @@ pub fn duration(typed: &str) -> Result<SignedDuration, String> {
     if typed.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
         return Err("M could mean minutes or months; write min, or count in days".into());
     }
+    check_separators(typed)?;
     let span = typed.to_ascii_lowercase().parse::<Span>();
     let exact = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
     exact.ok().filter(|it| !it.is_negative()).ok_or("give whole ms, s, min, h, d or w, as in 30d".into())
@@ -77,6 +104,12 @@ pub async fn offsets_at(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_age_or_a_zone_is_never_taken_for_another() {
+        assert!("1,440min ago".parse::<Position>().unwrap_err().contains("comma in 1,440"));
+        assert!("2027-01-08T06:00[Asia/Tokyo]".parse::<Position>().is_err());
+    }
 
     #[test]
     fn a_time_may_be_typed_in_many_ways() {

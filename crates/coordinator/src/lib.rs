@@ -12,10 +12,12 @@
 mod held;
 mod record;
 mod runtime;
+mod sender;
 mod shard;
 mod topic;
 
 pub use record::{Unwritten, read_key};
 pub use runtime::{Readiness, Runtime};
+pub use sender::{Doubt, Sender, Tick};
 pub use shard::{Shard, Term, Ticket, Turn};
 pub use topic::{PARTITIONS, creation, home_of};

@@ -83,6 +83,17 @@ impl Coordinator {
         0
     }
 
+    /// What must be shown before a producer's offsets are asked for.
+    pub fn doubt_producer(
+        &self,
+        home: PartitionId,
+        producer: i64,
+        has_own_epoch: bool,
+        sender: Sender,
+    ) -> Option<Doubt> {
+        self.runtime.shard(home.index)?.producers.doubt(producer, has_own_epoch, sender)
+    }
+
     /// Roughly what the group takes in memory here.
     pub fn bytes_of(&self, image: &Image, group: &str) -> usize {
         let hosted = home_of(image, group).and_then(|id| self.runtime.shard(id.index));
@@ -115,7 +126,7 @@ impl Coordinator {
         markers: &[Marker],
     ) {
         if let Some((Readiness::Serving, hosted)) = self.runtime.shard_mut(replicas, index) {
-            hosted.shard.mark(&mut World::new(now, replicas, &mut self.shared), from, markers);
+            hosted.mark(&mut World::new(now, replicas, &mut self.shared), from, markers);
         }
     }
 

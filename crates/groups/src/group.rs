@@ -76,7 +76,8 @@ impl Group {
     ) -> Option<Doubt> {
         match question {
             Question::Commit(caller, positions) => {
-                let doubt = self.offsets.doubt_commit(sender, positions, absent)?;
+                let doubts = self.offsets.doubt_commit(sender, positions, absent).into_iter();
+                let doubt = doubts.chain(self.pending.doubt_commit(sender, positions)).reduce(Doubt::and)?;
                 match caller.epoch {
                     Some(_) => (!self.offsets.has_left(sender, positions)).then_some(doubt),
                     None => (!self.has_members()).then_some(doubt),
@@ -84,11 +85,16 @@ impl Group {
             }
             Question::DeleteOffsets(partitions) => {
                 let (_, doomed) = self.used_and_unused(image, partitions)?;
-                self.offsets.doubt_deletion(sender, Some(&doomed))
+                self.doubt_deletion(sender, Some(&doomed))
             }
-            Question::Delete if !self.has_members() => self.offsets.doubt_deletion(sender, None),
+            Question::Delete if !self.has_members() => self.doubt_deletion(sender, None),
             _ => None,
         }
+    }
+
+    fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+        let doubts = self.offsets.doubt_deletion(sender, doomed).into_iter();
+        doubts.chain(self.pending.doubt_deletion(sender, doomed)).reduce(Doubt::and)
     }
 
     pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, sender: Sender, question: Question) {
@@ -126,8 +132,9 @@ impl Group {
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
                 }
+                let decided = self.offsets.decided_by(sender, &positions);
                 self.offsets.commit(cx, sender, is_member, positions)?;
-                self.pending.drop_partitions(cx, &partitions);
+                self.pending.drop_earlier(cx, sender, &decided);
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
@@ -248,7 +255,7 @@ impl Group {
             Key::Pending(transaction, id) => {
                 let entry: Option<PendingOffset> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
-                self.pending.set(transaction, id, entry);
+                self.pending.restore(transaction, id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),

@@ -1,6 +1,6 @@
 //! A shard of groups as the runtime hosts it, with the questions that wait to be put to it.
 
-use shoal_base::{LeaderEpoch, Moment, Now, earliest, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, earliest, mark};
 use shoal_coordinator::{Term, Turn};
 use shoal_replication::Replicas;
 
@@ -25,20 +25,27 @@ pub struct Hosted {
     former: Option<FormerTerm>,
     /// All that is being loaded had been written by then.
     load_began: Tick,
-    producers: ProducerConnections,
+    pub producers: ProducerConnections,
     pub shard: Shard,
     pub early_commits: EarlyCommits,
     pub fenced: Fenced,
 }
 
 impl Hosted {
+    pub fn mark(&mut self, world: &mut World, sender: BrokerId, markers: &[Marker]) {
+        for Marker { producer, number, .. } in markers.iter().filter(|marker| !marker.commits) {
+            let had_offsets = self.shard.has_offsets_of((producer.id, *number));
+            self.producers.note_abort(producer.id, world.shared.tick.advance(), had_offsets);
+        }
+        self.shard.mark(world, sender, markers);
+    }
+
     /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
     pub fn put<Name: AsRef<str> + Into<String>>(&mut self, world: &mut World, asked: Asked<Name>) -> usize {
         if let Question::CommitInTransaction(.., transaction) = asked.question
-            && !transaction.has_own_epoch
-            && !self.producers.admit(transaction.producer.id, asked.sender.opened)
+            && let Err(refusal) = self.producers.admit(transaction, asked.sender)
         {
-            world.shared.answers.push_back((asked.ticket, Err(Refusal::LeftConnection)));
+            world.shared.answers.push_back((asked.ticket, Err(refusal)));
             return 0;
         }
         let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));

@@ -35,10 +35,10 @@ pub use answer::{
 pub use consumer::Assignor;
 pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
-pub use fence::{Doubt, Sender, Tick};
 pub use limits::LONGEST_NOTE;
 pub use question::{
     Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
+pub use shoal_coordinator::{Doubt, Sender, Tick};
 pub use shoal_coordinator::{PARTITIONS, Ticket};
 pub use topic::{TOPIC, creation, home_of};

@@ -69,6 +69,16 @@ impl Offsets {
         positions.iter().any(has_left)
     }
 
+    /// Those of which the commit is the last word. It is not if it was overtaken, or was repeated over a newer connection.
+    pub fn decided_by(&self, sender: Sender, positions: &Committed) -> Partitions {
+        let is_stale = |old: &Entry, new: &Position| {
+            old.fence.has_overtaken(sender) || old.fence.has_left(sender) && *new == old.position
+        };
+        let fresh =
+            positions.iter().filter(|(id, new)| !self.entries.get(id).is_some_and(|old| is_stale(old, new)));
+        fresh.map(|(&id, _)| id).collect()
+    }
+
     /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
     pub fn commit(
         &mut self,

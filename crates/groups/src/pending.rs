@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, threshold};
 
 use crate::context::Context;
+use crate::fence::Fence;
 use crate::offsets::weight;
 use crate::record::Key;
-use crate::{Committed, Partitions, Position, Refusal};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
 
 /// Then the transaction's coordinator is asked whether it knows of it.
 const OVERDUE_AFTER: Threshold<Duration> = threshold!(
@@ -24,7 +24,6 @@ const OVERDUE_AFTER: Threshold<Duration> = threshold!(
 /// A producer's id, and the number of its transaction.
 pub type TransactionKey = (i64, u64);
 
-#[derive(Serialize, Deserialize)]
 pub struct PendingOffset {
     position: Position,
     epoch: i16,
@@ -32,6 +31,17 @@ pub struct PendingOffset {
     order: u64,
     /// Of the group.
     pub owner: Account,
+    fence: Fence,
+}
+
+shoal_base::stored_form! {
+    struct PendingOffset {
+        position: Position,
+        epoch: i16,
+        order: u64,
+        owner: Account,
+    }
+    without fence
 }
 
 #[derive(Default)]
@@ -74,12 +84,28 @@ impl Pending {
             self.resume(cx);
         }
         let (transaction, order) = ((producer.id, number), self.next_order);
+        let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
         for (id, position) in positions {
-            let entry = PendingOffset { position, epoch: producer.epoch, order, owner: cx.owner };
+            let entry = PendingOffset { position, epoch: producer.epoch, order, owner: cx.owner, fence };
             cx.save(Key::Pending(transaction, id), &entry);
             self.set(transaction, id, Some(entry));
         }
         Ok(())
+    }
+
+    /// A plain commit takes their place, even if it equals the committed offset.
+    pub fn doubt_commit(&self, sender: Sender, positions: &Committed) -> Option<Doubt> {
+        let entries =
+            self.entries.values().flat_map(|offsets| positions.keys().filter_map(|id| offsets.get(id)));
+        let earlier = entries.filter(|entry| !entry.fence.has_overtaken(sender));
+        earlier.filter_map(|entry| entry.fence.doubt(sender, true)).reduce(Doubt::and)
+    }
+
+    /// Of these offsets, or of all.
+    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+        let entries =
+            self.entries.values().flatten().filter(|(id, _)| doomed.is_none_or(|it| it.contains(id)));
+        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(Doubt::and)
     }
 
     /// What the transaction would commit.
@@ -112,10 +138,19 @@ impl Pending {
 
     /// In whichever transaction they are.
     pub fn drop_partitions(&mut self, cx: &mut Context, partitions: &Partitions) {
+        self.drop_if(cx, partitions, |_| true);
+    }
+
+    /// The same for a plain commit, which leaves those that have come while it waited for its client.
+    pub fn drop_earlier(&mut self, cx: &mut Context, sender: Sender, partitions: &Partitions) {
+        self.drop_if(cx, partitions, |entry| !entry.fence.has_overtaken(sender));
+    }
+
+    fn drop_if(&mut self, cx: &mut Context, partitions: &Partitions, goes: impl Fn(&PendingOffset) -> bool) {
         let mut doomed = Vec::new();
         for (&transaction, offsets) in &self.entries {
-            doomed
-                .extend(partitions.iter().filter(|id| offsets.contains_key(id)).map(|&id| (transaction, id)));
+            let going = partitions.iter().filter(|id| offsets.get(id).is_some_and(&goes));
+            doomed.extend(going.map(|&id| (transaction, id)));
         }
         self.drop_all(cx, doomed);
     }
@@ -146,8 +181,18 @@ impl Pending {
         self.resume(cx);
     }
 
+    pub fn restore(
+        &mut self,
+        transaction: TransactionKey,
+        id: PartitionId,
+        entry: Option<PendingOffset>,
+        fence: Fence,
+    ) {
+        self.set(transaction, id, entry.map(|entry| PendingOffset { fence, ..entry }));
+    }
+
     /// In memory only.
-    pub fn set(&mut self, transaction: TransactionKey, id: PartitionId, entry: Option<PendingOffset>) {
+    fn set(&mut self, transaction: TransactionKey, id: PartitionId, entry: Option<PendingOffset>) {
         let offsets = self.entries.entry(transaction).or_default();
         self.bytes -= offsets.remove(&id).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {

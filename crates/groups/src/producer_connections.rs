@@ -1,21 +1,31 @@
-//! Before KIP-890, nothing in a commit of offsets says which of its producer's transactions it means, so a late one could move
-//! an offset back. But a producer that gives a request up hangs up, and goes on over a new connection.
+//! A late commit of offsets could undo a later one of its transaction. Before KIP-890 it could also join the next transaction,
+//! since nothing in it says which it means. But a producer that gives a request up hangs up, and then either repeats it over a
+//! new connection or aborts.
 
 use std::collections::BTreeMap;
 
 use shoal_base::{Threshold, mark, threshold};
 
-use crate::Tick;
+use crate::{Doubt, Refusal, Sender, Tick, Transaction};
 
 const KEPT: Threshold<usize> = threshold!("groups: producers whose connections are remembered", 4096, 1);
 
-/// When the newest connection was opened that each producer has used here.
 #[derive(Default)]
 pub struct ProducerConnections {
-    newer: BTreeMap<i64, Tick>,
-    older: BTreeMap<i64, Tick>,
+    newer: BTreeMap<i64, Known>,
+    older: BTreeMap<i64, Known>,
     /// Of all the others, so that forgetting never lets a request through.
     forgotten: Tick,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    /// When the newest connection was opened that the producer has used here.
+    newest: Tick,
+    /// When its last abort arrived.
+    aborted: Tick,
+    /// Until then it may have sent offsets of which we know nothing.
+    unheard: Tick,
 }
 
 impl ProducerConnections {
@@ -24,17 +34,49 @@ impl ProducerConnections {
         self.forgotten = self.forgotten.max(tick);
     }
 
-    /// False if the producer has left the connection that was opened then.
-    pub fn admit(&mut self, producer: i64, opened: Tick) -> bool {
-        if opened < *self.newer.get(&producer).or(self.older.get(&producer)).unwrap_or(&self.forgotten) {
-            mark!("groups: a transaction's offsets come over a connection that was left");
-            return false;
+    /// If no offsets had come for the transaction, they are likely to be on their way.
+    pub fn note_abort(&mut self, producer: i64, now: Tick, had_offsets: bool) {
+        let known = self.of(producer);
+        self.keep(
+            producer,
+            Known { aborted: now, unheard: if had_offsets { known.unheard } else { now }, ..known },
+        );
+    }
+
+    pub fn doubt(&self, producer: i64, has_own_epoch: bool, sender: Sender) -> Option<Doubt> {
+        if has_own_epoch {
+            return sender.doubt_if_opened_before(self.forgotten.min(self.of(producer).unheard));
         }
-        self.newer.insert(producer, opened);
+        let Known { aborted, unheard, .. } = self.of(producer);
+        let after_abort = sender.doubt_if_opened_before(aborted).map(|it| Doubt { looks_late: false, ..it });
+        after_abort.into_iter().chain(sender.doubt_if_opened_before(unheard)).reduce(Doubt::and)
+    }
+
+    /// The client was asked about any doubt when its request arrived. One that is left has arisen since.
+    pub fn admit(&mut self, transaction: Transaction, sender: Sender) -> Result<(), Refusal> {
+        let (producer, known) = (transaction.producer.id, self.of(transaction.producer.id));
+        if sender.opened < known.newest {
+            mark!("groups: a transaction's offsets come over a connection that was left");
+            return Err(Refusal::LeftConnection);
+        }
+        if self.doubt(producer, transaction.has_own_epoch, sender).is_some() {
+            return Err(Refusal::Loading);
+        }
+        self.keep(producer, Known { newest: sender.opened, ..known });
+        Ok(())
+    }
+
+    fn of(&self, producer: i64) -> Known {
+        let known = self.newer.get(&producer).or(self.older.get(&producer));
+        known.copied().unwrap_or(Known { unheard: self.forgotten, ..Known::default() })
+    }
+
+    fn keep(&mut self, producer: i64, known: Known) {
+        self.newer.insert(producer, known);
         if self.newer.len() > KEPT.get() {
             let dropped = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
-            self.forget_until(dropped.into_values().max().unwrap_or_default());
+            let last = dropped.into_values().map(|it| it.newest.max(it.aborted)).max();
+            self.forget_until(last.unwrap_or_default());
         }
-        true
     }
 }

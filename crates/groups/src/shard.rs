@@ -152,6 +152,10 @@ impl Shard {
         self.groups.values().flat_map(Group::waiting)
     }
 
+    pub fn has_offsets_of(&self, transaction: TransactionKey) -> bool {
+        self.pending.contains_key(&transaction)
+    }
+
     /// A transaction whose own marker is not among these, though a later one is, has not committed here.
     pub fn mark(&mut self, world: &mut World, sender: BrokerId, markers: &[Marker]) {
         for marker in markers {

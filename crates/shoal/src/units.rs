@@ -1,9 +1,10 @@
 //! Lengths of time and sizes as people write them. Brokers get plain numbers, as from any Kafka client.
 
 use bytesize::ByteSize;
-use shoal_client::position::duration;
+use shoal_client::position::{check_separators, duration};
 
 pub fn bytes(typed: &str) -> Result<u64, String> {
+    check_separators(typed)?;
     let size = typed.trim().parse::<ByteSize>().ok().filter(|size| i64::try_from(size.0).is_ok());
     size.map(|size| size.0).ok_or("give bytes, or a size such as 10GB or 512MiB".into())
 }
@@ -32,6 +33,14 @@ mod tests {
             ("retention.bytes", "10GB", Some("10000000000")),
             ("rebuild.bytes.per.second", "1.5 mib", Some("1572864")),
             ("cleanup.policy", "compact", Some("compact")),
+            ("retention.ms", "1h, 30min", Some("5400000")),
+            ("retention.ms", "0.125s", Some("125")),
+            ("retention.ms", "3,600s", None),
+            ("retention.ms", "8.760h", None),
+            ("retention.ms", "PT3,600S", None),
+            ("retention.ms", "3 600s", None),
+            ("retention.bytes", "1.000GB", None),
+            ("retention.bytes", "1 000GB", None),
             ("retention.ms", "6M", None),
             ("retention.ms", "6 months", None),
             ("retention.ms", "10GB", None),

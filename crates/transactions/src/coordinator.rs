@@ -7,7 +7,7 @@ use shoal_base::{
     About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Ruling,
     TransactionMessage,
 };
-use shoal_coordinator::{Readiness, Runtime, Ticket};
+use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
 use shoal_metadata::Image;
 use shoal_replication::{Replicas, Waiter};
 use shoal_status::TransactionTally;
@@ -27,6 +27,7 @@ pub struct Shared {
     /// It counts the ids of the shards that serve.
     pub room: Room,
     pub tally: TransactionTally,
+    pub last_election: Tick,
 }
 
 #[derive(Default)]
@@ -39,6 +40,17 @@ impl Coordinator {
     /// For a producer without transactions. `None` while this broker is not registered.
     pub fn new_producer_id(&mut self, replicas: &Replicas, owner: ProducerOwner) -> Option<i64> {
         self.shared.producer_ids.next(replicas, owner)
+    }
+
+    /// What must be shown before a producer `starts`, or else before a question of the explicit flow is asked.
+    pub fn doubt(
+        &self,
+        image: &Image,
+        transactional_id: &str,
+        starts: bool,
+        sender: Sender,
+    ) -> Option<Doubt> {
+        self.runtime.shard(home_of(image, transactional_id)?.index)?.doubt(transactional_id, starts, sender)
     }
 
     /// Exactly one answer follows.
@@ -130,7 +142,8 @@ impl Coordinator {
         self.shared.room.set_users(image.access().most_users());
     }
 
-    pub fn handle_elected(&mut self, now: Now, image: &Image, id: PartitionId) {
+    pub fn handle_elected(&mut self, now: Now, image: &Image, id: PartitionId, tick: Tick) {
+        self.shared.last_election = tick;
         self.runtime.handle_elected(&mut self.shared, now, image, id);
     }
 

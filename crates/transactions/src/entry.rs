@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, ProducerEpoch, Threshold, TransactionMessage, earliest, mark, threshold};
-use shoal_coordinator::Ticket;
+use shoal_coordinator::{Tick, Ticket};
 use shoal_replication::Replicas;
 
 use crate::coordinator::Shared;
@@ -37,7 +37,11 @@ pub struct Entry {
     /// Markers up to this number may be sent.
     decided: u64,
     /// When the newest connection was opened that the producer has used in its epoch.
-    pub connected: Moment,
+    pub connected: Tick,
+    /// When the connection was opened over which a producer last started, or else when our term began.
+    pub started: Tick,
+    /// When our term began, if a transaction was open then.
+    pub inherited: Tick,
     waits: Vec<(Moment, Wait)>,
     /// The open transaction then times out. If there is none, the id expires.
     pub lapses: Moment,
@@ -50,13 +54,15 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(state: State) -> Self {
-        let (connected, lapses) = (Moment::START, Moment::START);
+        let ([connected, started, inherited], lapses) = ([Tick::default(); 3], Moment::START);
         Self {
             state,
             changed: 0,
             synced: 0,
             decided: 0,
             connected,
+            started,
+            inherited,
             waits: Vec::new(),
             lapses,
             save_at: None,

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shoal_base::{Account, Moment, ProducerEpoch};
-use shoal_coordinator::Ticket;
+use shoal_coordinator::{Tick, Ticket};
 use shoal_status::Standstill;
 
 use crate::{Asked, Flow, Question};
@@ -25,7 +25,7 @@ pub struct Pause {
 pub struct Held {
     pub ticket: Ticket,
     account: Account,
-    connected: Moment,
+    connected: Tick,
     name: String,
     producer: ProducerEpoch,
     flow: Flow,

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, ProducerOwner};
-use shoal_coordinator::Ticket;
+use shoal_coordinator::{Tick, Ticket};
 use shoal_status::Standstill;
 
 pub struct Asked<'a> {
     pub ticket: Ticket,
     pub account: Account,
     /// When the connection was opened over which it came.
-    pub connected: Moment,
+    pub connected: Tick,
     pub transactional_id: &'a str,
     pub question: Question,
 }

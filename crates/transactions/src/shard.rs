@@ -8,7 +8,7 @@ use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold,
     TransactionMessage, decode, earliest, encode, mark, threshold,
 };
-use shoal_coordinator::{Term, Ticket, Turn, read_key};
+use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
 use shoal_replication::Replicas;
 use shoal_status::Standstill;
@@ -84,6 +84,7 @@ impl World<'_> {
 pub struct Shard {
     term: Term,
     load_began: Moment,
+    elected: Tick,
     entries: BTreeMap<Arc<str>, Entry>,
     by_producer: BTreeMap<i64, Arc<str>>,
     alarms: BTreeSet<(Moment, Arc<str>)>,
@@ -117,14 +118,17 @@ impl Shard {
                 let state =
                     with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
                 self.enter(world, name.into(), Entry::new(state));
-                self.change(world, name, |_, cx| {
-                    cx.must_sync = true;
+                self.change(world, name, |entry, cx| {
+                    (entry.started, cx.must_sync) = (connected, true);
                     Ok(())
                 })?;
                 None
             }
             Question::Init { owner, timeout, was } => {
-                self.change(world, name, |entry, cx| entry.state.init(cx, owner, timeout, was))?;
+                self.change(world, name, |entry, cx| {
+                    entry.started = entry.started.max(connected);
+                    entry.state.init(cx, owner, timeout, was)
+                })?;
                 None
             }
             Question::Add { producer, partitions, fingerprint } => {
@@ -157,6 +161,11 @@ impl Shard {
             name.clone(),
             Wait { ticket, producer: state.producer(), partitions, number: state.number() },
         ))
+    }
+
+    pub fn doubt(&self, name: &str, starts: bool, sender: Sender) -> Option<Doubt> {
+        let entry = self.entries.get(name)?;
+        sender.doubt_if_opened_before(if starts { entry.started } else { entry.inherited })
     }
 
     pub fn list(&mut self, ticket: Ticket) {
@@ -261,7 +270,7 @@ impl Shard {
                 entry.changed = change;
             }
             if entry.state.producer() != producer {
-                entry.connected = Moment::START;
+                (entry.connected, entry.inherited) = Default::default();
             }
             if !entry.state.is_open() && must_sync {
                 entry.lapses = world.now.at + world.expiry();
@@ -391,7 +400,7 @@ fn with_context<T>(
 
 /// In the explicit flow nothing in a request says which transaction it means. But a producer that gives one up hangs up,
 /// and goes on over a new connection.
-fn check_connection(entry: &mut Entry, producer: ProducerEpoch, connected: Moment) -> Result<(), Refusal> {
+fn check_connection(entry: &mut Entry, producer: ProducerEpoch, connected: Tick) -> Result<(), Refusal> {
     if producer == entry.state.producer() {
         if connected < entry.connected {
             mark!("transactions: a request comes over a connection that was left");
@@ -419,9 +428,21 @@ impl shoal_coordinator::Shard for Shard {
     const TOPIC: &'static str = TOPIC;
     const WAITERS: u64 = 1 << 62;
 
-    fn new(_: &mut Shared, now: Moment, term: Term) -> Self {
+    fn new(shared: &mut Shared, now: Moment, term: Term) -> Self {
         let (entries, by_producer, alarms, unsaved, open, pause, turn) = Default::default();
-        Self { term, load_began: now, entries, by_producer, alarms, unsaved, changes: 0, open, pause, turn }
+        Self {
+            term,
+            load_began: now,
+            elected: shared.last_election,
+            entries,
+            by_producer,
+            alarms,
+            unsaved,
+            changes: 0,
+            open,
+            pause,
+            turn,
+        }
     }
 
     fn restore(&mut self, _: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
@@ -438,9 +459,10 @@ impl shoal_coordinator::Shard for Shard {
         let world = &mut World { now, replicas, shared };
         let (unix_ms, expiry) = (world.unix_ms(), world.expiry());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
+            entry.started = self.elected;
             entry.state.resume();
             if entry.state.is_open() {
-                (entry.connected, entry.lapses) = (self.load_began, now.at + entry.state.time_left(unix_ms));
+                (entry.inherited, entry.lapses) = (self.elected, now.at + entry.state.time_left(unix_ms));
                 let awaited_until = entry.lapses.max(now.at + ExpectedOffsets::CONNECTS_WITHIN);
                 world.expect_offsets(&name, &entry.state, awaited_until, entry.state.possible_partitions());
             } else {

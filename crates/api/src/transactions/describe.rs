@@ -55,7 +55,13 @@ impl Handler for DescribeTransactionsRequest {
                             coordinator.ask(
                                 now,
                                 replicas,
-                                Asked { ticket, account, connected: now.at, transactional_id: id, question },
+                                Asked {
+                                    ticket,
+                                    account,
+                                    connected: Default::default(),
+                                    transactional_id: id,
+                                    question,
+                                },
                             );
                         }
                     }

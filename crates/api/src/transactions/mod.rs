@@ -2,6 +2,7 @@
 
 mod describe;
 mod hang_ups;
+mod late;
 mod offsets;
 mod pause;
 mod producing;
@@ -19,6 +20,7 @@ use crate::handler::Call;
 use crate::inquiries::{Inquiries, LEFT_CONNECTION};
 use crate::{Api, ConnectionId};
 
+pub(crate) use late::{Passage, Step};
 pub(crate) use offsets::{OffsetPermits, offsets_committed};
 pub(crate) use producing::added;
 
@@ -112,7 +114,8 @@ impl Api {
     ) {
         let Call { now, replicas, to } = call;
         let account = to.rights.account();
-        let connected = self.connections.fence(to.connection).map_or(now.at, |fence| fence.opened.at);
+        let connected =
+            self.connections.fence(to.connection).map(|fence| fence.opened.tick).unwrap_or_default();
         let Transactions { coordinator, inquiries, hang_ups } = &mut self.transactions;
         hang_ups.handle_question(transactional_id, &question, to.connection);
         let adds = if let Question::Add { producer, .. } = question {

@@ -20,7 +20,7 @@ use shoal_kafka_codec::messages::{GroupId, TxnOffsetCommitRequest, TxnOffsetComm
 use shoal_metadata::Operation;
 use shoal_replication::Replicas;
 
-use super::producer;
+use super::{Step, producer};
 use crate::Api;
 use crate::connections::Responder;
 use crate::failure::Outcome;
@@ -95,6 +95,11 @@ pub(crate) fn offsets_committed(
 }
 
 impl Handler for TxnOffsetCommitRequest {
+    fn step(&self, version: i16) -> Option<Step<'_>> {
+        let has_own_epoch = version >= ADDS_SINCE;
+        Some(Step::Offsets { group: &self.group_id, producer: self.producer_id.0, has_own_epoch })
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Call { now, replicas, to } = call;
         let (image, mut positions, mut errors) = (replicas.image(), Committed::new(), Vec::new());
@@ -213,6 +218,12 @@ impl Api {
             }
         };
         let error = match *ruling {
+            // Its producer has yet to be told that the group is added, so these may be the offsets of the aborted one.
+            Ruling::Permit { ref earlier, .. }
+                if to.header.version < ADDS_SINCE && earlier.iter().any(|marker| !marker.commits) =>
+            {
+                ASK_AGAIN
+            }
             Ruling::Permit { number, .. }
                 if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
             {

@@ -13,7 +13,7 @@ use shoal_kafka_codec::messages::*;
 use shoal_metadata::Operation;
 use shoal_transactions::{Flow, Question};
 
-use super::{NO_PRODUCER, producer};
+use super::{NO_PRODUCER, Step, producer};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
@@ -21,6 +21,10 @@ use crate::{Api, topics};
 const END_IS_IMPLICIT_SINCE: i16 = 5;
 
 impl Handler for InitProducerIdRequest {
+    fn step(&self, _: i16) -> Option<Step<'_>> {
+        self.transactional_id.as_ref().map(|id| Step::Start { id })
+    }
+
     /// A producer without transactions that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let owner = api.connections.producer_owner(call.to.connection);
@@ -55,6 +59,10 @@ impl Handler for InitProducerIdRequest {
 }
 
 impl Handler for AddPartitionsToTxnRequest {
+    fn step(&self, _: i16) -> Option<Step<'_>> {
+        Some(Step::Explicit { id: &self.v3_and_below_transactional_id })
+    }
+
     /// All are added, or none.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (image, named) = (call.replicas.image(), self.v3_and_below_topics);
@@ -104,6 +112,10 @@ pub(crate) fn added(
 }
 
 impl Handler for AddOffsetsToTxnRequest {
+    fn step(&self, _: i16) -> Option<Step<'_>> {
+        Some(Step::Explicit { id: &self.transactional_id })
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (image, response) =
             (call.replicas.image(), |code| AddOffsetsToTxnResponse::default().with_error_code(code));
@@ -124,6 +136,10 @@ impl Handler for AddOffsetsToTxnRequest {
 }
 
 impl Handler for EndTxnRequest {
+    fn step(&self, version: i16) -> Option<Step<'_>> {
+        (version < END_IS_IMPLICIT_SINCE).then_some(Step::Explicit { id: &self.transactional_id })
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let flow =
             if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };

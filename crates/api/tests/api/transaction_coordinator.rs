@@ -1,6 +1,7 @@
 //! Transactions from their producer's side. Broker 0 leads and coordinates everything at first, and broker 1 can take over.
 
 mod hang_ups;
+mod late;
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, PartitionId, ProducerEpoch, Sequence};
 use shoal_kafka_codec::ErrorCode::{self, *};

@@ -25,21 +25,28 @@ use crate::{Refusal, RefusalKind};
 /// Every broker keeps every value, and none that makes sense is longer.
 const LONGEST_VALUE: usize = 1024;
 
-/// The keys that came after the first cluster version, each with its own. A broker that is older would not act on one.
-/// A new value of an old key needs a new key too, since that broker could not even read it.
-const LATER_KEYS: &[(&str, Version)] =
-    &[("transaction.max.timeout.ms", Version::SECOND), ("transactional.id.expiration.ms", Version::SECOND)];
+/// The keys that came, or got more values, after the first cluster version. Each has its version, and the only values that
+/// may be given before that. An older broker would not act on a new key, and could not even read a new value.
+const LATER_KEYS: &[(&str, Version, &[&str])] = &[
+    ("transaction.max.timeout.ms", Version::SECOND, &[]),
+    ("transactional.id.expiration.ms", Version::SECOND, &[]),
+    ("remote.storage.enable", Version::SECOND, &["false"]),
+    ("local.retention.ms", Version::SECOND, &["-2"]),
+    ("local.retention.bytes", Version::SECOND, &["-2"]),
+];
 
-/// The cluster version from which a key of a topic or of the cluster may be given.
-fn since(name: &str) -> Version {
-    LATER_KEYS.iter().find(|(key, _)| *key == name).map_or(Version::FIRST, |&(_, version)| version)
-}
-
-/// Refuses the keys that the active cluster version does not have yet.
+/// Refuses the keys and values that the active cluster version does not have yet.
 pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) -> Result<(), Refusal> {
-    let Some(name) = given.keys().find(|name| since(name) > active) else { return Ok(()) };
-    let message = format!("{name} needs cluster version {}; see `shoal raise-version`.", since(name));
-    Err(Refusal::new(RefusalKind::InvalidConfig, message))
+    for (name, value) in given {
+        let later =
+            LATER_KEYS.iter().find(|(key, _, earlier)| key == name && !earlier.contains(&value.as_str()));
+        let since = later.map_or(Version::FIRST, |&(_, version, _)| version);
+        if since > active {
+            let message = format!("{name} needs cluster version {since}; see `shoal raise-version`.");
+            return Err(Refusal::new(RefusalKind::InvalidConfig, message));
+        }
+    }
+    Ok(())
 }
 
 /// The types that Kafka's clients know a value by.
@@ -160,6 +167,19 @@ mod tests {
         settings.given.clear();
         settings.topic_defaults.given.clear();
         assert_eq!(settings, Settings::default());
+    }
+
+    #[test]
+    fn a_value_that_an_older_broker_cannot_read_waits_for_its_version() {
+        for (name, old, new) in [
+            ("local.retention.ms", "-2", "-1"),
+            ("local.retention.bytes", "-2", "-1"),
+            ("remote.storage.enable", "false", "true"),
+        ] {
+            let check = |version, value| check_keys_exist_in(version, &topic(name, value).unwrap().given);
+            assert!(check(Version::FIRST, old).is_ok() && check(Version::SECOND, new).is_ok());
+            assert!(check(Version::FIRST, new).unwrap_err().message.contains("needs cluster version 10"));
+        }
     }
 
     #[test]

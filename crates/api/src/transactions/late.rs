@@ -1,0 +1,70 @@
+//! The gate that every request of a transactional producer passes on its way to a coordinator, since its client may have
+//! given it up. The coordinator says what is in doubt, and [the connection's fence](crate::fence) has the client asked.
+
+use shoal_base::mark;
+use shoal_groups::Doubt;
+use shoal_metadata::Image;
+
+use crate::Api;
+use crate::connections::Responder;
+use crate::fence::Probe;
+
+/// KafkaJS has this version of all these requests, and gives a transaction up if its connection closes.
+const VERSION_OF_KAFKAJS: i16 = 1;
+
+/// What a producer's request would do.
+#[derive(Clone, Copy)]
+pub(crate) enum Step<'a> {
+    Start {
+        id: &'a str,
+    },
+    /// It adds to or ends whichever transaction is the current one.
+    Explicit {
+        id: &'a str,
+    },
+    Offsets {
+        group: &'a str,
+        producer: i64,
+        has_own_epoch: bool,
+    },
+}
+
+pub(crate) enum Passage {
+    Free,
+    After(Probe),
+    /// A client that is there asks again over a new connection. Unlike a probe, this holds at a proxy too.
+    Closed,
+}
+
+impl Api {
+    pub(crate) fn passage(&mut self, image: &Image, to: &Responder, step: Option<Step<'_>>) -> Passage {
+        let Some(step) = step else { return Passage::Free };
+        let repeats =
+            to.header.version != VERSION_OF_KAFKAJS || self.connections.has_named_software(to.connection);
+        let Some(fence) = self.connections.fence(to.connection) else { return Passage::Closed };
+        let (sender, transactions) = (fence.sender(to.connection), &self.transactions.coordinator);
+        let (doubt, may_mean_another) = match step {
+            Step::Start { id } => (transactions.doubt(image, id, true, sender), false),
+            Step::Explicit { id } => (transactions.doubt(image, id, false, sender), true),
+            Step::Offsets { group, producer, has_own_epoch } => {
+                let doubt =
+                    |home| self.groups.coordinator.doubt_producer(home, producer, has_own_epoch, sender);
+                (shoal_groups::home_of(image, group).and_then(doubt), !has_own_epoch)
+            }
+        };
+        // Coordinators go by the order of connections, and the news of an opening can be as late as the request.
+        let of_opening = (sender.spoke.max(sender.present) == sender.opened)
+            .then_some(Doubt { changed: sender.opened, looks_late: false });
+        match doubt.into_iter().chain(of_opening).reduce(Doubt::and) {
+            None => Passage::Free,
+            // A client is asked only once.
+            Some(doubt) if doubt.changed > sender.arrived => Passage::Closed,
+            Some(doubt) if doubt.looks_late && may_mean_another && repeats => Passage::Closed,
+            Some(doubt) => {
+                mark!("api: a producer's request waits for its client");
+                let looks_late = doubt.looks_late && sender.quiet_since < doubt.changed;
+                Passage::After(fence.probe_for_offsets(Doubt { looks_late, ..doubt }))
+            }
+        }
+    }
+}
