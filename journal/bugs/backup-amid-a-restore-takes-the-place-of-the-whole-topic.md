@@ -1,12 +1,6 @@
 # backup-amid-a-restore-takes-the-place-of-the-whole-topic
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A backup takes a half-restored topic as it is, and a later restore then gives only that part.
-
-**Met:** in one fault.
-
-**Test:** `backup-amid-a-restore-takes-the-place-of-the-whole-topic`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -16,4 +10,6 @@
 
 **Fix.** Note the backup's name in the topic's `Mirror`, and go on with that one. Leave a topic that is being restored out of a backup, or mark it.
 
-No fix has been tried.
+**Fix:** A restored topic notes its backup's name. A backup fails while such a topic is unpromoted, so none is made until the restore is finished or the topic is deleted.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # backup-inherits-a-damaged-object
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** After one damaged object, later backups succeed and cannot be restored. `--full` copies all again.
-
-**Met:** in one fault.
-
-**Test:** `backup-inherits-a-damaged-object`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,6 +8,6 @@
 
 **Cause:** An incremental backup reuses an earlier object if it exists and is long enough. After one flipped bit in the store, every later backup reports success and cannot restore that topic, though the cluster still had the records. `--keep` deletes older backups meanwhile. Only a restore finds it.
 
-**A fix to try:** Check reused extents by checksum, all or a share in each run, and copy the bad ones again. Prune only after that. Add `shoal backup verify`.
+**Fix:** Each backup reads and checks every extent that it inherits, and copies a partition afresh if one is bad. That costs a reading of the whole last backup from the store in each run. The case accepted a backup that fails, and now demands that each succeeds.
 
-No fix has been tried.
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # backup-leaves-out-a-topic-in-silence
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A backup leaves out a topic that its user may not describe, and `--keep` deletes that topic's last backup.
-
-**Met:** in rare faults.
-
-**Test:** `backup-leaves-out-a-topic-in-silence`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,4 +8,6 @@
 
 **Cause, and a fix to try:** `catalog` in `mirror/src/cluster/topics.rs`. Ask by name for each topic of the last backup, and fail if denied.
 
-No fix has been tried.
+**Fix:** A backup asks by name for each topic of the last one that it does not see, and fails if it is denied.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # backup-overlooks-a-compacted-topics-loss
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A backup does not notice that a compacted topic has lost records, and `--keep` then deletes their last copy.
-
-**Met:** in one fault.
-
-**Test:** `backup-overlooks-a-compacted-topics-loss`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -16,4 +10,6 @@
 
 **Fix.** Keep the last end and digest for the comparison.
 
-No fix has been tried.
+**Fix:** A partition that is copied afresh is first compared with the last backup's end and last batch. That misses a loss only if the partition has since grown past that end, and compaction or retention has removed the batch there.
+
+The cases above are its tests.

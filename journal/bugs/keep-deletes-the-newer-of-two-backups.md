@@ -1,12 +1,6 @@
 # keep-deletes-the-newer-of-two-backups
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** If backups overlap, `--keep` can delete the newer one, or the objects of one that is under way.
-
-**Met:** in one fault.
-
-**Test:** `keep-deletes-the-newer-of-two-backups`, `keep-deletes-the-objects-of-a-backup-under-way`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -15,4 +9,6 @@
 
 **Cause.** `Store::names` sorts by number alone. `Store::prune` assumes that a backup under way has the newest number. **Fix.** Order by the time of the cut. Give a backup under way a lease in the store.
 
-No fix has been tried.
+**Fix:** Backups with one number are ordered by when they began. Objects without a manifest stay until their number is below that of the oldest backup that is kept, so those of an interrupted backup stay longer. A backup looks for its objects again after its manifest is written. One that is slower than a whole `--keep` of others still fails.
+
+The cases above are its tests.

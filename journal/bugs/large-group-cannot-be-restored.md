@@ -1,12 +1,6 @@
 # large-group-cannot-be-restored
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** A backup cannot be restored if one group's commits take over 32 MiB.
-
-**Met:** in rare faults.
-
-**Test:** `large-group-cannot-be-restored`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -15,4 +9,6 @@
 - **Cause.** `Cluster::commit` in `mirror/src/commits.rs` sends a whole group in one OffsetCommit. The broker closes a request over 32 MiB.
 - **Fix.** Commit in pieces.
 
-No fix has been tried.
+**Fix:** Commits are written 2,000 at a time.
+
+The cases above are its tests.

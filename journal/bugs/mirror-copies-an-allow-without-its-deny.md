@@ -1,12 +1,6 @@
 # mirror-copies-an-allow-without-its-deny
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** From Kafka, an ALLOW is copied without a DENY that names a subnet.
-
-**Met:** in one fault.
-
-**Test:** `mirror-copies-an-allow-without-its-deny`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,4 +12,6 @@
 
 **Elsewhere.** The users that need passwords in step 2 are cut short in the same way.
 
-No fix has been tried.
+**Fix:** An ALLOW is left out if a DENY that may limit it is not copied, and every subject of a difference is named. An ALLOW that was copied before its DENY appeared stays, and the DENY is named.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # mirror-overwrites-a-commit-of-a-group-that-has-moved
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** While its source stalls, a mirror can overwrite a commit that a group has made at the copy.
-
-**Met:** in one fault.
-
-**Test:** `mirror-overwrites-a-commit-of-a-group-that-has-moved`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,4 +8,6 @@
 
 **Cause.** `Trailing::copy` decides by a reading of the target from before the stall. **Fix.** Let the coordinator refuse a tagged commit over an own one. The last commit in `Mirror::promote` has the same order.
 
-No fix has been tried.
+**Fix:** The coordinator never puts a copied commit over a group's own.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # old-mirror-deletes-the-promoted-standbys-records
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A mirror that still runs can delete a promoted topic's records. Stop it before you promote.
-
-**Met:** in one fault.
-
-**Test:** `old-mirror-deletes-the-promoted-standbys-records`, `mirror-repeats-a-deletion-after-the-promotion`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -20,4 +14,6 @@ In the first case `skips::prepare` deletes all that the copy has, before the wri
 
 **Elsewhere.** `TopicStep::Configure` is not fenced either. Nor are ACLs and users.
 
-No fix has been tried.
+**Fix:** The mirror tags its DeleteRecords, and the leader, after a read index, refuses one unless the topic is mirrored. The mirror asks the target alone whether it is over. A mirror that runs the binary of 0.3.0 sends no tag, and must be restarted with the new one.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # old-mirror-strips-the-promoted-standby
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A mirror that still runs deletes and revives users and ACLs at a promoted cluster.
-
-**Met:** in one fault.
-
-**Test:** `old-mirror-strips-the-promoted-standby`, `last-step-of-a-move-locks-the-application-out`, `old-mirror-brings-back-a-deleted-user`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -20,4 +14,6 @@
 
 **Elsewhere.** By the code, a second `mirror promote`, or a mirror that a supervisor starts again, also adds revoked rights again.
 
-No fix has been tried.
+**Fix:** A mirror ends though its source is away, and copies nothing from a cluster with another id. It changes no ACL that covers a promoted topic. Once a topic of its source is promoted, it only adds those users and other rights that it sees the source gain, and lists the rest, so changed passwords are then copied by hand. This is decided in the tool: the brokers do not yet fence changes of ACLs, users or configs, so a mirror that is paused between a plan and its steps can still carry out that one plan.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # refused-restore-deletes-live-records
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A restore that is refused has already put old settings back, such as a shorter retention.
-
-**Met:** in one fault.
-
-**Test:** `refused-restore-deletes-live-records`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -16,4 +10,6 @@
 
 **Fix.** Make every check first. Write no settings or access once any topic is promoted.
 
-No fix has been tried.
+**Fix:** Every check comes before the first change. Settings, rights and quotas are restored only while no topic is promoted. The brokers do not fence those changes, so this leaves out a restore that is paused after its checks while another one finishes.
+
+The cases above are its tests.

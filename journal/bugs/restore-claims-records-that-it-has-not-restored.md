@@ -1,12 +1,6 @@
 # restore-claims-records-that-it-has-not-restored
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A restore that is run again can claim records that it has not restored, fail for good, or mix two backups.
-
-**Met:** in one fault.
-
-**Test:** `restore-claims-records-that-it-has-not-restored`, `restore-cannot-be-run-again-after-its-last-step`, `resumed-restore-mixes-two-backups`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -16,4 +10,6 @@
 
 **Cause.** `Store::restore` does not know which backup a topic came from. **Fix.** Note that. Compare the starts too, and use the end at the promotion.
 
-No fix has been tried.
+**Fix:** A restored topic notes its backup's name, after the ids of its source. A second run goes on with that backup, and refuses another. Promoted topics are compared by their starts too, with room for the markers of open transactions.
+
+The cases above are its tests.

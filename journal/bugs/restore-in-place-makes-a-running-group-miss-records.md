@@ -1,12 +1,6 @@
 # restore-in-place-makes-a-running-group-miss-records
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A restore drops the commits of a group that is running, and ends with 0. Stop the group first.
-
-**Met:** in one fault.
-
-**Test:** `restore-in-place-makes-a-running-group-miss-records`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,4 +12,6 @@
 
 **Elsewhere.** A whole restore has the same path, if consumers reach the new cluster early.
 
-No fix has been tried.
+**Fix:** The coordinator takes a copied commit though the group has members. Commits are restored before records, so a running consumer finds its commit or an empty log. A commit that an older broker refuses fails the restore before the promotion.
+
+The cases above are its tests.

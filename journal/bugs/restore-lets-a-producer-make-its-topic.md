@@ -1,12 +1,6 @@
 # restore-lets-a-producer-make-its-topic
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** With `auto.create.topics.enable`, a producer can make a topic before the restore does, which then fails.
-
-**Met:** in one fault.
-
-**Test:** `restore-lets-a-producer-make-its-topic`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,4 +8,6 @@
 
 **Cause.** `Store::restore` writes the settings before it makes the topics. **Fix.** Write that setting last.
 
-No fix has been tried.
+**Fix:** That setting is restored after the topics are made.
+
+The cases above are its tests.

@@ -1,12 +1,6 @@
 # torn-backup-takes-the-place-of-the-whole-one
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A backup that holds a transaction in part ends with 0, and `--keep` deletes whole ones for it.
-
-**Met:** in one fault.
-
-**Test:** `torn-backup-takes-the-place-of-the-whole-one`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,4 +8,6 @@
 
 **Cause, and a fix to try:** `copy_to_a_cut` in `mirror/src/backup/making.rs`. Fail, and never prune the last whole backup.
 
-No fix has been tried.
+**Fix:** A backup that may be torn ends with 1, prunes nothing, does not count for a later `--keep`, and is marked in the list. A restore still takes it if it is the newest, and warns.
+
+The cases above are its tests.

@@ -62,8 +62,7 @@ def backup_inherits_a_damaged_object(cluster):
         largest.write_bytes(damaged)
     for _ in range(3):
         restores.fill(cluster, "t", 10)
-        if cluster.cli(f"backup --to {store} --keep 2").returncode:
-            return None
+        do(cluster, f"backup --to {store} --keep 2")
     second = second_cluster(cluster)
     if (done := second.cli(f"restore --from {store}", seconds=90)).returncode:
         return f"three later backups succeeded, and the last cannot be restored: {done.stderr.strip()[-120:]}"

@@ -13,7 +13,7 @@ use uuid::Uuid;
 use crate::{Refusal, RefusalKind};
 
 /// A tagged field by which a mirror marks its own writes. On a partition of Produce it is a big-endian `i64`, the offset
-/// at which the log must end. On OffsetCommit it is empty. Either is refused unless the topic is mirrored.
+/// at which the log must end. On OffsetCommit and DeleteRecords it is empty. Each is refused unless the topic is mirrored.
 /// On Fetch it is empty, and asks for every placeholder of records that were given up.
 pub const MIRROR_TAG: i32 = 0x536d;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::Credential;
+use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
 use crate::ends::{Key, Name};
@@ -18,6 +19,9 @@ pub struct Catalog {
     pub topics: BTreeMap<String, Topic>,
     /// `None` if it was not asked for.
     pub access: Option<Access>,
+    /// The backup that it is being restored from.
+    #[serde(skip)]
+    pub backup: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,8 +40,24 @@ pub struct Topic {
 impl Catalog {
     /// What a copy of this topic remembers of where it came from.
     pub fn source_of(&self, topic: &Topic) -> String {
-        format!("{}/{}", self.cluster, topic.id.simple())
+        let backup = self.backup.as_ref().map(|name| format!("@{name}")).unwrap_or_default();
+        format!("{}/{}{backup}", self.cluster, topic.id.simple())
     }
+
+    /// Whether it is a copy of any topic that this cluster has had.
+    pub fn is_origin_of(&self, copy: &MirroredTopic) -> bool {
+        copy.mirror.source.starts_with(&format!("{}/", self.cluster))
+    }
+
+    /// By a mirror, or from any backup.
+    pub fn is_copied_as(&self, topic: &Topic, copy: &MirroredTopic) -> bool {
+        copy.mirror.source.starts_with(&format!("{}/{}", self.cluster, topic.id.simple()))
+    }
+}
+
+/// The backup that it came from. A restore of release 0.3.0 did not note that.
+pub fn backup_of(copy: &MirroredTopic) -> Option<&str> {
+    Some(copy.mirror.source.rsplit_once('/')?.1.split_once('@')?.1)
 }
 
 impl Topic {
@@ -78,8 +98,29 @@ pub struct Acl {
 }
 
 impl Acl {
+    const TOPIC: i8 = 2;
     const DENY: i8 = 2;
     const PREFIXED: i8 = 4;
+
+    pub fn is_about_topics(&self) -> bool {
+        self.kind == Self::TOPIC
+    }
+
+    pub fn covers(&self, name: &str) -> bool {
+        if self.pattern == Self::PREFIXED {
+            name.starts_with(&self.name)
+        } else {
+            self.name == "*" || self.name == name
+        }
+    }
+
+    /// Whether both may apply to one user and one resource. Anyone may belong to a principal that is no user.
+    pub fn may_meet(&self, other: &Self) -> bool {
+        let is_many = |it: &Self| it.principal == "User:*" || !it.principal.starts_with("User:");
+        self.kind == other.kind
+            && (self.covers(&other.name) || other.covers(&self.name))
+            && (self.principal == other.principal || is_many(self) || is_many(other))
+    }
 
     pub fn denies(&self) -> bool {
         self.permission == Self::DENY

@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 
+/// With the longest metadata they take 8 MB.
+const COMMITS_A_REQUEST: usize = 2000;
+
 /// By name.
 pub type Groups = BTreeMap<String, Group>;
 /// Of the partitions whose commits are copied, by topic and index.
@@ -111,16 +114,16 @@ impl Cluster {
 
     /// Gives the groups that it could not write to, because they have members here.
     pub(crate) async fn commit(&self, groups: &Groups, only_while_mirrored: bool) -> Result<Vec<String>> {
-        let write = async |(name, group): (&String, &Group)| {
-            let topics = group.commits.iter().map(|(topic, commits)| {
-                let partitions = commits.iter().map(|(&index, commit)| {
+        let write = async |name: &String, piece: &[(&String, i32, &Commit)]| {
+            let topics = piece.chunk_by(|a, b| a.0 == b.0).map(|commits| {
+                let partitions = commits.iter().map(|&(_, index, commit)| {
                     OffsetCommitRequestPartition::default()
                         .with_partition_index(index)
                         .with_committed_offset(commit.offset)
                         .with_committed_metadata(Some(commit.note.clone().into()))
                 });
                 OffsetCommitRequestTopic::default()
-                    .with_name(topic_name(topic))
+                    .with_name(topic_name(commits[0].0))
                     .with_partitions(partitions.collect())
             });
             let mut request = OffsetCommitRequest::default()
@@ -150,7 +153,15 @@ impl Cluster {
                 }
             }
         };
-        let outcomes = crate::at_once(groups, write).await.into_iter().zip(groups.keys());
+        let write_all = async |(name, group): (&String, &Group)| {
+            for piece in Vec::from_iter(group.all()).chunks(COMMITS_A_REQUEST) {
+                if let Some(refused) = write(name, piece).await? {
+                    return Ok(Some(refused));
+                }
+            }
+            Ok(None)
+        };
+        let outcomes = crate::at_once(groups, write_all).await.into_iter().zip(groups.keys());
         let refused =
             outcomes.map(|(outcome, name)| self.needed(&format!("commit for the group {name:?}"), outcome));
         refused.filter_map(Result::transpose).collect()

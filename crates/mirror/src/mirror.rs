@@ -51,11 +51,13 @@ pub struct Mirror {
     pub(crate) source: Arc<Cluster>,
     pub(crate) target: Arc<Cluster>,
     pub(crate) planner: Planner,
+    /// Of the cluster that answered the first look.
+    source_id: Option<String>,
 }
 
 impl Mirror {
     pub fn new(source: Arc<Cluster>, target: Arc<Cluster>, options: Options) -> Self {
-        Self { source, planner: Planner::new(target.clone(), options), target }
+        Self { source, planner: Planner::new(target.clone(), options), target, source_id: None }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
@@ -64,6 +66,10 @@ impl Mirror {
         let own =
             self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
         ensure!(own.as_deref() != Some(&catalog.cluster), "--from and --bootstrap name the same cluster");
+        ensure!(
+            *self.source_id.get_or_insert_with(|| catalog.cluster.clone()) == catalog.cluster,
+            "--from now names another cluster than it did, of which nothing is copied"
+        );
         let plan = self.planner.plan(&catalog).await?;
         Ok((catalog, plan))
     }
@@ -132,6 +138,19 @@ impl Mirror {
         let (flow, mirrored) = (Flow::start(source.clone(), target.clone()), RefCell::new(Vec::new()));
 
         let mut planned = Ok(self.planner.carry_out(&catalog, plan).await?);
+        // Only the target is asked, since the source may be gone for good.
+        let is_over = async || {
+            let (keys, copies): (Vec<Key>, _) = (mirrored.borrow().clone(), target.mirrors());
+            let copies = copies.await.unwrap_or_default();
+            let is_promoted = |key: &Key| copies.get(&key.topic.text).is_some_and(|it| it.mirror.is_promoted);
+            !keys.is_empty() && keys.iter().all(is_promoted)
+        };
+        let watching = async {
+            let mut pace = Pace::new(BETWEEN_PLANS);
+            while !is_over().await {
+                pace.rest().await;
+            }
+        };
         let planning = async {
             let mut pace = Pace::new(BETWEEN_PLANS);
             loop {
@@ -154,6 +173,7 @@ impl Mirror {
                 }
                 pace.rest().await;
                 planned = match self.look().await {
+                    Ok(_) if is_over().await => return,
                     Ok((catalog, plan)) => self.planner.carry_out(&catalog, plan).await,
                     Err(error) => Err(error),
                 };
@@ -177,6 +197,7 @@ impl Mirror {
         };
         tokio::select! {
             () = planning => Ok(()),
+            () = watching => Ok(()),
             never = committing => never,
             never = reporting => never,
         }
@@ -197,7 +218,7 @@ pub async fn status(
     let (mut topics, mut keys, mut copied_keys) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (name, copy) in mirrors {
         let Some(&crate::catalog::Topic { partitions, .. }) = ours.topics.get(&name) else { continue };
-        let original = theirs.topics.get(&name).filter(|it| theirs.source_of(it) == copy.mirror.source);
+        let original = theirs.topics.get(&name).filter(|it| theirs.is_copied_as(it, &copy));
         let original = original.filter(|_| !copy.mirror.is_promoted);
         for key in original.iter().flat_map(|it| it.keys(&name, copy.id)) {
             copied_keys.extend((key.index < partitions).then(|| key.clone()));

@@ -10,7 +10,7 @@ use shoal_kafka_codec::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use shoal_kafka_codec::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use shoal_metadata::{Admin, ElectionHistory, Floor, Image, Operation};
+use shoal_metadata::{Admin, ElectionHistory, Floor, Image, MIRROR_TAG, Operation};
 use shoal_replication::Replicas;
 
 use crate::admin::ReadIndexNeed;
@@ -28,9 +28,10 @@ impl Handler for DeleteRecordsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (mut steps, mut results) = (Vec::new(), Vec::new());
+        let is_copied = self.unknown_tagged_fields.contains_key(&MIRROR_TAG);
         for topic in self.topics {
             let partitions = topic.partitions.iter().map(|asked| {
-                let planned = plan(call.replicas, &call.to.rights, &topic.name, asked);
+                let planned = plan(call.replicas, &call.to.rights, &topic.name, asked, is_copied);
                 let start = planned.as_ref().map_or(-1, |&(_, start)| start);
                 steps.push(planned.map(|(admin, _)| admin));
                 DeleteRecordsPartitionResult::default()
@@ -82,9 +83,13 @@ fn plan(
     rights: &Rights,
     topic: &str,
     asked: &DeleteRecordsPartition,
+    is_copied: bool,
 ) -> Result<(Admin, Offset), Failure> {
     let topic = rights.topic(replicas.image(), Operation::Delete, topic)?;
     topics::refuse_internal(topic)?;
+    if is_copied && !topic.is_mirrored() {
+        return Err(ErrorCode::PolicyViolation.into());
+    }
     let partition = topics::partition_of(topic, asked.partition_index)?;
     let leading = replicas.leading(partition)?;
     // A compacted topic may begin anywhere, and so must its copy.

@@ -106,16 +106,11 @@ impl Source for Reader {
             (cursor.offset, log.bounds, extent.cloned())
         }));
         let read = |(offset, bounds, extent): (_, _, Option<Extent>)| async move {
-            let Some(Extent { object, position, bytes, checksum, .. }) = extent else {
+            let Some(extent) = extent else {
                 return Ok(Fetched { bounds, ..Fetched::default() });
             };
-            let key = object.clone();
-            let found =
-                self.store.call(move |bucket| bucket.get_range(&key, position..position + bytes)).await;
-            let found = found.map_err(|error| error.to_string())?;
-            if crc32c(&found) != checksum {
-                return Err(format!("the object {object} is damaged"));
-            }
+            let found = self.store.extent(&extent).await.map_err(|error| error.to_string())?;
+            let found = found.ok_or_else(|| format!("the object {} is damaged", extent.object))?;
             let mut batches = Batches::verify(found)?;
             batches.take_while(|batch| batch.end_offset() <= offset);
             Ok(Fetched { batches, bounds, ..Fetched::default() })

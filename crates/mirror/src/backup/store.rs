@@ -4,6 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use shoal_base::crc32c;
 use shoal_bucket::Bucket;
 
 use super::manifest::{Extent, Manifest};
@@ -46,7 +48,33 @@ impl Store {
         let names = entries.iter().filter_map(|it| it.key.rsplit('/').next()?.strip_suffix(".json"));
         let mut names = Vec::from_iter(names.filter(|name| number_of(name).is_some()).map(str::to_owned));
         names.sort_by_key(|name| number_of(name));
+        // Backups that overlap get the same number. The one that began later promises more.
+        for twins in names.chunk_by_mut(|a, b| number_of(a) == number_of(b)).filter(|it| it.len() > 1) {
+            let mut began = HashMap::new();
+            for name in twins.iter() {
+                let key = key_of(name);
+                let bytes = self.call(move |bucket| match bucket.get(&key) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+                    outcome => outcome,
+                });
+                began.insert(name.clone(), Manifest::decode(&bytes.await?).ok().map(|it| it.began_unix_ms));
+            }
+            twins.sort_by_key(|name| began[name]);
+        }
         Ok(names)
+    }
+
+    /// `None` if it is damaged.
+    pub(super) async fn extent(&self, extent: &Extent) -> Result<Option<Bytes>> {
+        let (key, range) = (extent.object.clone(), extent.position..extent.position + extent.bytes);
+        let found = self.call(move |bucket| bucket.get_range(&key, range)).await?;
+        Ok((crc32c(&found) == extent.checksum).then_some(found))
+    }
+
+    /// Only their manifests.
+    pub(super) async fn delete(&self, names: &[String]) -> Result<()> {
+        let manifests = Vec::from_iter(names.iter().map(|name| key_of(name)));
+        self.call(move |bucket| bucket.delete(&manifests)).await
     }
 
     pub(super) async fn read(&self, name: &str) -> Result<Manifest> {
@@ -70,20 +98,21 @@ impl Store {
         Ok(Objects(entries.into_iter().map(|it| (it.key, it.bytes)).collect()))
     }
 
-    /// Deletes all but the newest backups, and then the objects that none of those needs. Gives how many backups went.
+    /// Deletes what is older than so many whole backups, and then the objects that no other needs. Gives how many backups went.
     pub async fn prune(&self, keep: usize) -> Result<usize> {
-        let names = self.names().await?;
-        let (old, kept) = names.split_at(names.len().saturating_sub(keep));
-        let mut needed = BTreeSet::new();
-        for name in kept {
-            needed.extend(self.read(name).await?.extents().map(|extent| extent.object.clone()));
+        let mut old = self.names().await?;
+        let (mut needed, mut whole, mut oldest) = (BTreeSet::new(), 0, None);
+        while let Some(name) = old.pop_if(|_| whole < keep) {
+            let manifest = self.read(&name).await?;
+            needed.extend(manifest.extents().map(|extent| extent.object.clone()));
+            (whole, oldest) = (whole + usize::from(!manifest.may_be_torn), number_of(&name));
         }
-        let manifests = Vec::from_iter(old.iter().map(|name| key_of(name)));
-        self.call(move |bucket| bucket.delete(&manifests)).await?;
-        // A backup that is under way has at least the newest number.
-        let newest = kept.last().and_then(|name| number_of(name));
-        let is_of_earlier =
-            |key: &String| key.split('/').nth(1).and_then(number_of).is_some_and(|it| Some(it) < newest);
+        self.delete(&old).await?;
+        // A backup with any later number may still be under way, and would be among those that are kept.
+        let is_of_earlier = |key: &String| {
+            let maker = key.split('/').nth(1).unwrap_or_default();
+            number_of(maker).is_some_and(|it| Some(it) < oldest) || old.iter().any(|name| name == maker)
+        };
         let objects = self.objects().await?.0.into_keys();
         let unneeded = Vec::from_iter(objects.filter(|key| is_of_earlier(key) && !needed.contains(key)));
         self.call(move |bucket| bucket.delete(&unneeded)).await.map(|()| old.len())

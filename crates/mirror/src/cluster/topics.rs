@@ -44,6 +44,7 @@ impl Cluster {
         Ok(Catalog {
             cluster: metadata.cluster_id.as_deref().unwrap_or_default().to_owned(),
             brokers: metadata.brokers.len(),
+            backup: None,
             topics,
             access: if with_access { Some(self.access().await?) } else { None },
         })
@@ -99,6 +100,15 @@ impl Cluster {
             outcome => self.needed("list the mirrored topics", outcome)?,
         };
         Ok(mirrors.into_iter().map(|it| (it.name.clone(), it)).collect())
+    }
+
+    /// Kafka has none, and nor has a Shoal of an early cluster version.
+    pub(crate) async fn mirrors_if_any(&self) -> Result<Vec<MirroredTopic>> {
+        match self.client.ask(&Question::Mirrors).await {
+            Err(Error::Unsupported(_)) => Ok(Vec::new()),
+            Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(Vec::new()),
+            outcome => self.needed("list the mirrored topics", outcome),
+        }
     }
 
     pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {

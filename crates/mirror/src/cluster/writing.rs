@@ -102,8 +102,10 @@ impl Sink for Cluster {
                     .with_name(asked[0].name.clone())
                     .with_partitions(partitions.collect())
             });
-            let request =
-                DeleteRecordsRequest::default().with_topics(topics.collect()).with_timeout_ms(TIMEOUT_MS);
+            let request = DeleteRecordsRequest::default()
+                .with_topics(topics.collect())
+                .with_timeout_ms(TIMEOUT_MS)
+                .with_unknown_tagged_field(MIRROR_TAG, Default::default());
             let response = self.client.call_once(leader, &request).await?;
             let answers = response.topics.iter().flat_map(|topic| {
                 topic

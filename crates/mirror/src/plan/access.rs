@@ -1,6 +1,9 @@
 //! Which ACLs and users a cluster must gain or lose.
 //!
 //! It has its own too, such as the mirror's. So only what has been seen to go or change at the source does so here.
+//! And rights that the users of a promoted topic may need, or may have revoked, are no longer the source's to change.
+
+use std::collections::BTreeSet;
 
 use shoal_auth::{Credential, Hash};
 use shoal_metadata::{Operation, ResourceKind, Rule};
@@ -11,7 +14,27 @@ use crate::catalog::{Access, Acl};
 /// The brokers' environment has its password.
 const FIRST_ADMIN: &str = "admin";
 
-pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
+const LEFT_ALONE: &str = "left as it is here, since promoted topics may depend on it";
+
+pub struct InUse {
+    /// Those that have been promoted.
+    pub topics: Vec<String>,
+    /// Some of them are of this source, so its users and groups may be at work here.
+    pub has_moved: bool,
+}
+
+impl InUse {
+    fn owns(&self, acl: &Acl) -> bool {
+        if acl.is_about_topics() { self.topics.iter().any(|topic| acl.covers(topic)) } else { self.has_moved }
+    }
+}
+
+/// `seen` is the source's when a plan was last carried out.
+pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &InUse, plan: &mut Plan) {
+    let nothing = Access::default();
+    let last = seen.unwrap_or(&nothing);
+    // What the source is seen to gain has not been revoked here, and a topic that has yet to move may need it.
+    let seen = seen.filter(|_| plan.preview.promoted_topics < plan.preview.topics);
     if !target.is_enforced {
         if !source.acls.is_empty() {
             let obstacle = "the source has ACLs, and this cluster lets everybody do everything: start its brokers with \
@@ -27,19 +50,30 @@ pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
     if !source.is_enforced {
         plan.note("clients".into(), "they need logins and ACLs here, though the source has no ACLs");
     }
+    let mut lacking_denials = Vec::new();
     for acl in source.acls.difference(&target.acls) {
-        match is_possible(acl) {
-            true => plan.added_acls.push(acl.clone()),
-            false => plan.note(
-                format!("ACL {acl}"),
-                "left out, since Shoal knows no such principal, host or operation",
-            ),
-        }
+        let is_gained =
+            !acl.is_about_topics() && !acl.denies() && seen.is_some_and(|it| !it.acls.contains(acl));
+        let why = if !is_possible(acl) {
+            "left out, since Shoal knows no such principal, host or operation"
+        } else if in_use.owns(acl) && !is_gained {
+            LEFT_ALONE
+        } else {
+            plan.added_acls.push(acl.clone());
+            continue;
+        };
+        plan.note(format!("ACL {acl}"), why);
+        lacking_denials.extend(acl.denies().then_some(acl));
+    }
+    let is_too_wide = |acl: &mut Acl| !acl.denies() && lacking_denials.iter().any(|it| it.may_meet(acl));
+    for acl in Vec::from_iter(plan.added_acls.extract_if(.., is_too_wide)) {
+        plan.note(format!("ACL {acl}"), "left out, since a denial that limits it is not copied");
     }
     // Nothing is allowed before what limits it is there.
     plan.added_acls.sort_by_key(|acl| !acl.denies());
     for acl in target.acls.difference(&source.acls) {
         match last.acls.contains(acl) {
+            true if in_use.owns(acl) => plan.note(format!("ACL {acl}"), LEFT_ALONE),
             true => plan.removed_acls.push(acl.clone()),
             false => plan.note(format!("ACL {acl}"), "only this cluster has it"),
         }
@@ -50,6 +84,14 @@ pub fn plan(last: &Access, source: &Access, target: &Access, plan: &mut Plan) {
     let users =
         source.users.keys().chain(target.users.keys().filter(|user| !source.users.contains_key(*user)));
     users.filter(|user| *user != FIRST_ADMIN).for_each(|user| plan_user(user, [last, source, target], plan));
+    let is_gained =
+        |user| !target.users.contains_key(user) && seen.is_some_and(|it| !it.users.contains_key(user));
+    let changed = BTreeSet::from_iter(plan.credentials.iter().map(|(user, ..)| user.clone()));
+    for user in changed.iter().filter(|&user| in_use.has_moved && !is_gained(user)) {
+        plan.credentials.retain(|(other, ..)| other != user);
+        plan.preview.new_users -= usize::from(!target.users.contains_key(user));
+        plan.note(format!("user {user:?}"), LEFT_ALONE);
+    }
 }
 
 fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Plan) {

@@ -20,7 +20,6 @@ use self::configs::Configs;
 use crate::catalog::{Access, Acl, Catalog, Selection, Topic};
 use crate::cluster::Cluster;
 use crate::ends::Key;
-use crate::mirror::first_and_count;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -80,7 +79,7 @@ pub(crate) struct Planner {
     pub options: Options,
     configs: Configs,
     /// The source's, when a plan was last carried out.
-    last_access: Access,
+    last_access: Option<Access>,
 }
 
 impl Plan {
@@ -113,7 +112,7 @@ impl Plan {
 
 impl Planner {
     pub fn new(target: Arc<Cluster>, options: Options) -> Self {
-        Self { target, options, configs: Configs::default(), last_access: Access::default() }
+        Self { target, options, configs: Configs::default(), last_access: None }
     }
 
     /// Changes nothing.
@@ -126,14 +125,19 @@ impl Planner {
         settings.retain(|name, _| Settings::KEYS.iter().any(|key| key.name == name));
         let settings = Settings::parse(settings)?;
 
-        let is_of_source = |it: &MirroredTopic| it.mirror.source.starts_with(&format!("{}/", source.cluster));
+        let is_of_source = |it: &MirroredTopic| source.is_origin_of(it);
+        let promoted = mirrors.values().filter(|it| it.mirror.is_promoted);
+        let in_use = access::InUse {
+            topics: promoted.clone().map(|it| it.name.clone()).collect(),
+            has_moved: promoted.clone().any(is_of_source),
+        };
         let mut plan = Plan { is_resumed: mirrors.values().any(is_of_source), ..Plan::default() };
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
             let source_epoch = LeaderEpoch(topic.epoch);
             let partitions = topic.partitions as u32;
             let obstacle = match copy {
-                Some(copy) if copy.mirror.source == source.source_of(topic) => {
+                Some(copy) if source.is_copied_as(topic, &copy) => {
                     if let Some(present) = present.filter(|_| !copy.mirror.is_promoted) {
                         if present.partitions < topic.partitions || copy.mirror.first_epoch <= source_epoch {
                             let change = MirrorChange::Follow { topic: copy.id, source_epoch, partitions };
@@ -196,12 +200,11 @@ impl Planner {
             );
         }
         if let Some((theirs, ours)) = source.access.as_ref().zip(target.access.as_ref()) {
-            access::plan(&self.last_access, theirs, ours, &mut plan);
+            access::plan(self.last_access.as_ref(), theirs, ours, &in_use, &mut plan);
         }
         let differences = plan.differences.iter();
-        plan.preview.differences = differences
-            .map(|(what, subjects)| format!("{}: {what}", first_and_count(&subjects[0], subjects.len())))
-            .collect();
+        plan.preview.differences =
+            differences.map(|(what, subjects)| format!("{}: {what}", subjects.join(", "))).collect();
         Ok(plan)
     }
 
@@ -225,7 +228,7 @@ impl Planner {
         for (user, hash, credential) in &plan.credentials {
             target.set_credential(user, *hash, credential.clone()).await?;
         }
-        self.last_access = source.access.clone().unwrap_or_default();
+        self.last_access = source.access.clone();
         let take = async |(name, step): (String, TopicStep)| {
             let outcome = match step {
                 TopicStep::Mirror(change) => target.change_mirror(change).await,

@@ -4,7 +4,7 @@ use std::fs::DirBuilder;
 use std::num::NonZero;
 use std::os::unix::fs::DirBuilderExt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use shoal_metadata::words::count;
 use shoal_mirror::{Cluster, News, Reach, Store, Summary};
@@ -86,6 +86,11 @@ pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: Ba
         let summary =
             store.back_up(source, &scope.options(None), full, |news: News| meter.tell(&news)).await?;
         meter.end(&summary, |it| format!("Backup {} holds {}.", it.name, contents(it)))?;
+        ensure!(
+            !summary.may_be_torn,
+            "backup {} may hold a transaction in part, so no older one was deleted; see docs/backup.md",
+            summary.name
+        );
         match keep {
             Some(keep) => {
                 format.done(format!("Deleted {}.", count(store.prune(keep.get()).await?, "older backup")))
@@ -112,9 +117,10 @@ pub fn restore(RestoreArgs { from, backup, scope, copies, format, connect }: Res
 }
 
 fn list(summaries: &[Summary]) -> String {
-    let mut table = Table::new(&["backup", "began", ">partitions", ">groups", ">size"]);
+    let mut table = Table::new(&["backup", "began", ">partitions", ">groups", ">size", "transactions"]);
     for it in summaries {
-        table.row(&[&it.name, &date(it), &it.partitions.len(), &it.groups, &size(it.bytes)]);
+        let transactions = if it.may_be_torn { "may be torn" } else { "whole" };
+        table.row(&[&it.name, &date(it), &it.partitions.len(), &it.groups, &size(it.bytes), &transactions]);
     }
     table.or("There is no backup there.")
 }

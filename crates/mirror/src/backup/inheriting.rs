@@ -1,0 +1,102 @@
+//! What a backup takes over from the last one, and the checks that it is fit to take that one's place.
+
+use anyhow::{Result, bail};
+use kafka_protocol::ResponseError::TopicAuthorizationFailed;
+use std::time::Duration;
+
+use super::Store;
+use super::manifest::{Extent, Log, Manifest};
+use crate::catalog::backup_of;
+use crate::cluster::Cluster;
+use crate::ends::{Cursor, Digest, Key, Limits, Source};
+use crate::mirror::News;
+
+impl Store {
+    /// A compacted topic begins afresh: the last backup may have values whose tombstones are gone by now. So does a
+    /// partition of which the store has lost or changed any byte.
+    pub(super) async fn begin_logs(
+        &self,
+        source: &Cluster,
+        manifest: &mut Manifest,
+        mut last: Manifest,
+        report: &mut impl FnMut(News),
+    ) -> Result<()> {
+        let (mut inherited, mut afresh) = (Vec::new(), Vec::new());
+        for (name, topic) in &manifest.catalog.topics {
+            let earlier = last.catalog.topics.get(name).filter(|it| it.id == topic.id);
+            let mut logs = earlier.and(last.logs.remove(name)).unwrap_or_default();
+            logs.resize(topic.partitions as usize, Log::default());
+            manifest.logs.insert(name.clone(), logs);
+            let is_compacted = topic.is_compacted() || earlier.is_some_and(|it| it.is_compacted());
+            let keys = if is_compacted { &mut afresh } else { &mut inherited };
+            keys.extend(topic.keys(name, topic.id));
+        }
+        let objects = self.objects().await?;
+        let extents =
+            inherited.iter().flat_map(|key| manifest.log(key).extents.iter().map(move |it| (key, it)));
+        let is_sound = async |(_, extent): (&Key, &Extent)| {
+            anyhow::Ok(objects.hold(extent) && self.extent(extent).await?.is_some())
+        };
+        for ((key, extent), is_sound) in extents.clone().zip(crate::at_once(extents, is_sound).await) {
+            if !is_sound? && afresh.last() != Some(key) {
+                report(News::Warning(format!(
+                    "{} is missing or damaged, so earlier backups cannot restore {key}; it is copied afresh",
+                    extent.object
+                )));
+                afresh.push(key.clone());
+            }
+        }
+        // The others are compared as their copies go on.
+        afresh.retain(|key| manifest.log(key).bounds.end > 0);
+        let has_lost = async |key: &Key| source.has_lost(key, manifest.log(key)).await;
+        for (key, has_lost) in afresh.iter().zip(crate::at_once(&afresh, has_lost).await) {
+            if has_lost? {
+                bail!("{key} has lost records that the last backup has; add --full to go on without them");
+            }
+            *manifest.log_mut(key) = Log::default();
+        }
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Whether the partition ends before this log of it did, or has another batch there.
+    async fn has_lost(&self, key: &Key, log: &Log) -> Result<bool> {
+        let ask = |keys: Vec<Key>| async move {
+            let (bounds, end) = (self.locate(&keys).await.remove(0)?.bounds, log.bounds.end);
+            let Some(last) = log.last.filter(|_| bounds.start < end && end <= bounds.end) else {
+                return Ok(bounds.end < end);
+            };
+            let limits = Limits { bytes: 64 << 10, wait: Duration::from_millis(500), only_committed: false };
+            let batches = self.read(&[Cursor::at(key.clone(), end - 1)], limits).await.remove(0)?.batches;
+            let first = batches.headers().next().ok_or("the end of its last backup cannot be read")?;
+            Ok(first.base_offset() < end && first.record_count() > 0 && !last.may_be(Digest::of(first)))
+        };
+        Ok(self.insist(std::slice::from_ref(key), |keys| async { vec![ask(keys).await] }).await?[0])
+    }
+
+    /// Fails if one of the `earlier` topics is only hidden from this user, or if the backup would have a part of a topic.
+    pub(super) async fn check_topics(&self, earlier: &[String], manifest: &Manifest) -> Result<()> {
+        let topics = &manifest.catalog.topics;
+        let gone = Vec::from_iter(earlier.iter().filter(|&name| !topics.contains_key(name)).cloned());
+        let told = self.needed("list the topics", self.client.metadata(Some(&gone)).await)?.topics;
+        let mut hidden = told.iter().filter(|it| it.error_code == TopicAuthorizationFailed.code());
+        if let Some(name) = hidden.find_map(|it| it.name.as_ref()) {
+            bail!(
+                "this user may no longer describe topic {}, which would be left out; give it that right",
+                name.0
+            );
+        }
+        for copy in self.mirrors_if_any().await? {
+            if let Some(backup) =
+                backup_of(&copy).filter(|_| !copy.mirror.is_promoted && topics.contains_key(&copy.name))
+            {
+                bail!(
+                    "topic {} is being restored from backup {backup}; finish that restore, or delete the topic",
+                    copy.name
+                );
+            }
+        }
+        Ok(())
+    }
+}

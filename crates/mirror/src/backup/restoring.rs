@@ -1,0 +1,163 @@
+//! A restore. It makes all its checks before its first change, and each topic remembers the backup that it came from.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use kafka_protocol::ResponseError::InvalidConfig;
+use shoal_client::Scope;
+
+use super::manifest::Manifest;
+use super::records::Reader;
+use super::store::number_of;
+use super::{Store, Summary, TORN};
+use crate::catalog::{Selection, backup_of};
+use crate::cluster::Cluster;
+use crate::commits;
+use crate::flow::Flow;
+use crate::mirror::{News, ends_of};
+use crate::plan::{Options, Plan, Planner};
+
+/// With it, a producer could make a topic before the restore does.
+const MAKES_TOPICS: &str = "auto.create.topics.enable";
+
+impl Store {
+    /// The newest backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
+    pub async fn restore(
+        &self,
+        name: Option<&str>,
+        target: Arc<Cluster>,
+        mut options: Options,
+        mut report: impl FnMut(News),
+    ) -> Result<Summary> {
+        let (names, mirrors, selection) =
+            (self.names().await?, target.mirrors().await?, options.selection.clone());
+        let unfinished = mirrors.values().filter(|it| !it.mirror.is_promoted && selection.has(&it.name));
+        let name =
+            name.or(unfinished.filter_map(backup_of).find(|&begun| names.iter().any(|it| it == begun)));
+        let is_named =
+            |it: &&String| name.is_none_or(|name| *it == name || number_of(it) == name.parse().ok());
+        let found = names.iter().rfind(is_named).with_context(|| match name {
+            Some(name) => format!("{self} has no backup {name:?}; see `shoal backup list`"),
+            None => format!("{self} has no backup"),
+        });
+        let mut manifest = self.read(found?).await?;
+        manifest.catalog.backup = Some(manifest.name.clone());
+        let catalog = &manifest.catalog;
+        selection.check_names("the backup", catalog.topics.keys())?;
+        self.check_objects(&manifest, &selection).await.context("nothing was restored")?;
+
+        // The settings and rights of a cluster that may be at work are its own.
+        let is_whole = selection.included.is_empty();
+        let is_new = is_whole && !mirrors.values().any(|it| it.mirror.is_promoted);
+        options.with_access &= is_new;
+        let mut planner = Planner::new(target.clone(), options);
+        let plan = planner.plan(catalog).await?;
+        report(News::Preview(plan.preview.clone()));
+        plan.preview.refuse_obstacles()?;
+        if is_whole {
+            // An earlier attempt may have made those that are left out now.
+            let (present, mirrors) =
+                (target.catalog(&Selection::default(), false).await?, target.mirrors().await?);
+            let is_restored = |name: &String| {
+                catalog
+                    .topics
+                    .get(name)
+                    .zip(mirrors.get(name))
+                    .is_some_and(|(topic, copy)| catalog.is_copied_as(topic, copy))
+            };
+            ensure!(
+                present.topics.keys().all(is_restored),
+                "this cluster has topics of its own; use a new one, or name some with --topics"
+            );
+        }
+        check_earlier_restores(&target, &manifest, &plan).await?;
+        if manifest.may_be_torn {
+            report(News::Warning(TORN.into()));
+        }
+
+        let settings = manifest.settings.clone().into_iter().filter(|_| is_new);
+        let (late, early) = settings.partition(|(name, _)| name == MAKES_TOPICS);
+        restore_settings(&target, early, &mut report).await?;
+        let plan = planner.plan(catalog).await?;
+        let plan = planner.carry_out_whole(catalog, plan).await?;
+        // Another restore may have made some of the topics meanwhile.
+        check_earlier_restores(&target, &manifest, &plan).await?;
+        restore_settings(&target, late, &mut report).await?;
+
+        // Commits come before records. So a consumer that is running finds its commit, or else an empty log.
+        let keys = plan.mirrored();
+        let ends = Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
+        let lacking =
+            commits::lacking(&manifest.groups, &target.groups().await?, &ends_of(&keys, ends.clone()));
+        let occupied = target.commit(&lacking, true).await?;
+        ensure!(
+            occupied.is_empty(),
+            "the groups {occupied:?} have members; stop those, and run the restore again"
+        );
+        let flow =
+            Flow::start(Arc::new(Reader { store: self.clone(), manifest: manifest.clone() }), target.clone());
+        flow.copy(keys.iter().cloned().zip(ends.into_iter().map(Some)));
+        flow.finish(|progress| report(News::Progress(progress))).await?;
+
+        // They come late, so that they do not slow the restore.
+        for quota in manifest.quotas.iter().filter(|_| is_new) {
+            target.set_quota(quota.clone()).await?;
+        }
+        target
+            .promote(plan.copies.values().map(|(topic, copy)| (copy, topic.epoch)), &plan.keys(|_, _| true))
+            .await?;
+        Ok(Summary::of(&manifest, &selection))
+    }
+}
+
+/// Fails unless each topic that is there already has, or can be given, just what this backup has.
+async fn check_earlier_restores(target: &Cluster, manifest: &Manifest, plan: &Plan) -> Result<()> {
+    let mut is_resumed = false;
+    for (name, (_, copy)) in plan.copies.iter().filter(|(_, (_, copy))| !copy.mirror.is_promoted) {
+        if let Some(other) = backup_of(copy).filter(|&it| it != manifest.name) {
+            bail!(
+                "topic {name} has a part of backup {other}; go on with that one, or delete the topic first"
+            );
+        }
+        is_resumed = true;
+    }
+    // Those that an interrupted restore has promoted may be in use by now.
+    let promoted = plan
+        .keys(|_, copy| copy.mirror.is_promoted && !(is_resumed && backup_of(copy) == Some(&manifest.name)));
+    for (key, located) in promoted.iter().zip(target.locate_all(&promoted).await?) {
+        let (log, present) = (manifest.log(key), located.bounds);
+        // Each transaction that was open gets a marker.
+        let ends = log.bounds.end..=log.bounds.end + log.open.len() as i64;
+        ensure!(
+            present.start <= log.bounds.start && ends.contains(&present.end),
+            "{key} has been restored before, and differs from this backup; delete the topic first"
+        );
+    }
+    Ok(())
+}
+
+/// One may be valid only once another is there, so those that are refused are tried again while any is taken.
+async fn restore_settings(
+    target: &Cluster,
+    mut settings: BTreeMap<String, String>,
+    report: &mut impl FnMut(News),
+) -> Result<()> {
+    loop {
+        let mut refused = BTreeMap::new();
+        for (name, value) in &settings {
+            match target.client.change_settings(Scope::Cluster, &[(name.clone(), Some(value.clone()))]).await
+            {
+                Err(error) if error.code() == Some(InvalidConfig) => _ = refused.insert(name.clone(), error),
+                outcome => target.needed("restore the settings", outcome)?,
+            }
+        }
+        if refused.len() == settings.len() {
+            for (name, error) in refused {
+                report(News::Warning(format!("the setting {name} is left out. {error}")));
+            }
+            return Ok(());
+        }
+        settings.retain(|name, _| refused.contains_key(name));
+    }
+}
