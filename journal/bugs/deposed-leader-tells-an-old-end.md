@@ -1,19 +1,17 @@
 # deposed-leader-tells-an-old-end
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A deposed leader tells an old end of the log, so a reader that stops there misses acknowledged records.
-
-**Met:** in one fault.
-
-**Test:** `deposed-leader-tells-an-old-end`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `deposed-leader-tells-an-old-end`: A leader is paused behind a cut, and its successor acknowledges ten records. A reader then fetches at the old end. On 0.3.0 it says: "110 records are acknowledged, and the partition is said to end at 100"
+**How it showed.** A leader was paused behind a cut, and its successor acknowledged ten more records. A fetch at the old end then got no error and the old high watermark. A reader that stops at the end missed those records.
 
-**Cause:** A fetch at the end of a deposed leader's log gets no error and the old high watermark, with no read barrier. The successor may have acknowledged more. A reader that stops at the end (`kcat -e`, librdkafka's end of partition) then misses acknowledged records. It lasts until that leader hears, or finds itself cut off. P16, P117.
+**The cause.** A leader's fetch came to the read barrier only if it had records to give. The simulator's check exempted deposed leaders, and the audit dropped the high watermark of an empty answer.
 
-**A fix to try:** Followers already do it right. Let the leader too pass the barrier with `Claim::Absence`, and tell -1 until then.
+**The fix.** A fetch at the end passes the barrier with `Claim::Absence`, as at a follower, and is told -1 until then. An answer that only names a preferred replica tells no end. Nor does a new leader that has not settled, even beside records.
 
-No fix has been tried.
+**The tests.** The case `deposed-leader-tells-an-old-end`. The simulator's exemption is gone, and the audit judges the end of every empty answer.
+
+**The cost.** A fetch that finds nothing asks the other replicas one small question, which all fetches of that turn share. One that may not wait takes a round trip. It was not measured.
+
+**Not done.** No type forces a handler through the barrier: `Replicas::log` and `leading` still give offsets without it. An incremental fetch comes to the barrier only for the partitions that it looks at, and says nothing of the others.

@@ -76,12 +76,12 @@ def delete_records(host, topic, partition, offset):
 
 
 def fetch(host, topic, partition, offset):
-    """The error, and the offset of the last record in the first batch."""
+    """The error, and the offset of the last record in the first batch. Without records, it is the last by the high watermark, if there is one."""
     body = pack("iiiib", -1, 0, 0, 1, 0) + about(topic, pack("qi", offset, 1), partition)
     answer = call(host, 1, 4, body)
     answer.take("i")
-    error, _, _, _, size = answer.partition("hqqii")
-    return error, sum(answer.take("q15xi")) if size > 0 else None
+    error, end, _, _, size = answer.partition("hqqii")
+    return error, sum(answer.take("q15xi")) if size > 0 else end - 1 if 0 <= end <= offset and offset else None
 
 
 def ask_in_rack(host, topic, partition, offset, rack, most_bytes, wait_ms=0):

@@ -83,6 +83,16 @@ impl Partition {
         self.replicas.iter().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker)
     }
 
+    /// Those that clients are told are in sync. An operator takes each for a whole copy, so a suspect is left out until its
+    /// leader has vouched for it. Without a leader, they are those whose disks the partition waits for.
+    pub fn listed_in_sync(&self) -> impl Iterator<Item = BrokerId> + Clone + '_ {
+        let is_listed = |it: &&Replica| match self.leader {
+            Some(_) => it.replica_state == ReplicaState::Trusted,
+            None => it.is_in_sync() && it.missing_disk.is_none(),
+        };
+        self.replicas.iter().filter(is_listed).map(|replica| replica.broker)
+    }
+
     /// Those that may hold an acknowledged write. One that is out of sync may have been dropped only a moment before the
     /// others went down.
     pub fn holders(&self) -> impl Iterator<Item = BrokerId> + '_ {

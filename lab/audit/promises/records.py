@@ -119,6 +119,8 @@ def acknowledged_records_are_served(history):
             own = (p for p in acknowledged[fetch["broker"], fetch["partition"]] if started < p["sent"] and p["at"] < fetch["sent"])
             if any(p["offset"] >= fetch["wanted"] for p in own) or not history.faults_during(fetch["sent"] - PROMISED, fetch["at"]):
                 yield f"{history.when(fetch['at'])}: {fetch} came back empty"
+        elif fetch["offset"] < fetch["wanted"]:
+            yield f"{history.when(fetch['at'])}: {fetch} was told an end before an acknowledged record"
 
 
 def the_group_skips_nothing(history):

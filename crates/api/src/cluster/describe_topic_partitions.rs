@@ -11,6 +11,7 @@ use shoal_kafka_codec::messages::{
 };
 use shoal_metadata::{Image, Operation, Partition, ResourceKind};
 
+use super::serves;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
@@ -55,8 +56,13 @@ impl Handler for DescribeTopicPartitionsRequest {
                     continue;
                 }
             };
-            let page =
-                Vec::from_iter(topic.partitions().skip(from).take(room).map(|found| describe(image, found)));
+            let page = Vec::from_iter(
+                topic
+                    .partitions()
+                    .skip(from)
+                    .take(room)
+                    .map(|found| describe(image, call.to.listener, found)),
+            );
             let next = from + page.len();
             if room > 0 {
                 room -= page.len();
@@ -76,16 +82,18 @@ impl Handler for DescribeTopicPartitionsRequest {
 
 fn describe(
     image: &Image,
+    listener: Option<&str>,
     (id, partition): (PartitionId, &Partition),
 ) -> DescribeTopicPartitionsResponsePartition {
-    let leader = partition.leader.filter(|&leader| image.is_live(leader));
+    let is_online = |broker| image.broker(broker).is_some_and(|it| serves(it, listener));
+    let leader = partition.leader.filter(|&leader| is_online(leader));
     DescribeTopicPartitionsResponsePartition::default()
         .with_partition_index(id.index as i32)
         .with_leader_id(leader.map_or(-1, |leader| leader.0).into())
         .with_leader_epoch(partition.epoch.0)
         .with_replica_nodes(topics::to_wire(partition.brokers()))
-        .with_isr_nodes(topics::to_wire(partition.in_sync()))
+        .with_isr_nodes(topics::to_wire(partition.listed_in_sync()))
         .with_eligible_leader_replicas(Some(Vec::new()))
         .with_last_known_elr(Some(Vec::new()))
-        .with_offline_replicas(topics::to_wire(partition.brokers().filter(|&broker| !image.is_live(broker))))
+        .with_offline_replicas(topics::to_wire(partition.brokers().filter(|&broker| !is_online(broker))))
 }

@@ -252,7 +252,7 @@ fn write_partition(writer: &mut Writer, index: u32, partition: &Partition, live:
     }
     let replicas = partition.replicas.iter();
     writer.i32s(replicas.clone().map(|replica| replica.broker.0));
-    writer.i32s(replicas.clone().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker.0));
+    writer.i32s(partition.listed_in_sync().map(|broker| broker.0));
     if writer.version() >= 5 {
         writer
             .i32s(replicas.filter(|replica| !live.contains(&replica.broker)).map(|replica| replica.broker.0));

@@ -1,4 +1,5 @@
 //! DescribeProducers: who has lately written to a partition, and whose transactions are open there.
+//! It waits at the read barrier, since a replica that is out of date would leave some out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,9 +9,12 @@ use shoal_kafka_codec::messages::describe_producers_response::{
 };
 use shoal_kafka_codec::messages::{DescribeProducersRequest, DescribeProducersResponse, ProducerId};
 use shoal_metadata::Operation;
+use shoal_replication::Replicas;
 use shoal_storage::Log;
 
+use super::list_offsets::{Found, Question, Wanted};
 use crate::Api;
+use crate::connections::{Connections, Responder};
 use crate::handler::{Call, Handler};
 use crate::topics::missing;
 
@@ -19,34 +23,51 @@ const MOST_PRODUCERS: usize = 100_000;
 const TOO_MANY: &str = "The response is full. Ask for fewer partitions at a time.";
 
 impl Handler for DescribeProducersRequest {
-    fn handle(self: Box<Self>, api: &mut Api, Call { replicas, to, .. }: Call<'_>) {
-        let (mut seen, mut count) = (BTreeSet::new(), 0);
-        let topics = self.topics.iter().map(|topic| {
-            let indexes = topic.partition_indexes.iter().filter(|&&index| seen.insert((&topic.name, index)));
-            let partitions = indexes.map(|&index| {
-                let response =
-                    PartitionResponse::default().with_partition_index(index).with_error_message(None);
-                let id = to.rights.partition(replicas.image(), Operation::Read, &topic.name, index);
-                match id.and_then(|id| replicas.log(id).ok_or(ErrorCode::NotLeaderOrFollower)) {
-                    Ok(_) if count >= MOST_PRODUCERS => response
-                        .with_error_code(ErrorCode::PolicyViolation.code())
-                        .with_error_message(Some(TOO_MANY.into())),
-                    Ok(log) => {
-                        let producers = producers_of(log);
-                        count += producers.len();
-                        response.with_active_producers(producers)
-                    }
-                    Err(ErrorCode::UnknownTopicOrPartition) => {
-                        response.with_error_code(missing(&topic.name).code())
-                    }
-                    Err(error) => response.with_error_code(error.code()),
-                }
-            });
-            TopicResponse::default().with_name(topic.name.clone()).with_partitions(partitions.collect())
-        });
-        let response = DescribeProducersResponse::default().with_topics(topics.collect());
-        api.connections.respond(to, &response);
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let (mut seen, mut questions) = (BTreeSet::new(), Vec::new());
+        for topic in &self.topics {
+            for &index in topic.partition_indexes.iter().filter(|&&index| seen.insert((&topic.name, index))) {
+                let id = call.to.rights.partition(call.replicas.image(), Operation::Read, &topic.name, index);
+                questions.push(Question::new(topic.name.clone(), index, id, -1, Wanted::WholeLog));
+            }
+        }
+        api.lookups.begin(call, questions, respond, &mut api.connections);
     }
+}
+
+fn respond(
+    to: Responder,
+    questions: &[Question],
+    answers: &[Result<Found, ErrorCode>],
+    replicas: &Replicas,
+    connections: &mut Connections,
+) {
+    let (mut answers, mut count) = (answers.iter(), 0);
+    let topics = questions.chunk_by(|a, b| a.topic == b.topic).map(|questions| {
+        let partitions = questions.iter().zip(&mut answers).map(|(question, answer)| {
+            let response =
+                PartitionResponse::default().with_partition_index(question.index).with_error_message(None);
+            match answer
+                .and(question.id)
+                .and_then(|id| replicas.log(id).ok_or(ErrorCode::NotLeaderOrFollower))
+            {
+                Ok(_) if count >= MOST_PRODUCERS => response
+                    .with_error_code(ErrorCode::PolicyViolation.code())
+                    .with_error_message(Some(TOO_MANY.into())),
+                Ok(log) => {
+                    let producers = producers_of(log);
+                    count += producers.len();
+                    response.with_active_producers(producers)
+                }
+                Err(ErrorCode::UnknownTopicOrPartition) => {
+                    response.with_error_code(missing(&question.topic).code())
+                }
+                Err(error) => response.with_error_code(error.code()),
+            }
+        });
+        TopicResponse::default().with_partitions(partitions.collect()).with_name(questions[0].topic.clone())
+    });
+    connections.respond(to, &DescribeProducersResponse::default().with_topics(topics.collect()));
 }
 
 fn producers_of(log: &Log) -> Vec<ProducerState> {

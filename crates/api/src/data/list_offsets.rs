@@ -106,7 +106,7 @@ struct Lookup {
 }
 
 /// Words the answers, of which there is one to each question.
-type Respond = fn(Responder, &[Question], &[Result<Found, ErrorCode>], &mut Connections);
+type Respond = fn(Responder, &[Question], &[Result<Found, ErrorCode>], &Replicas, &mut Connections);
 
 #[derive(Default)]
 pub(crate) struct Lookups {
@@ -205,6 +205,7 @@ impl Lookups {
                     question.at_time(time, isolation, reader, replicas, &mut self.searched_bytes)
                 }
                 (_, Wanted::EndOfEpoch(asked)) => question.end_of_epoch(asked, replicas),
+                (_, Wanted::WholeLog) => Ok(Some(NOTHING)),
             };
             match (answer.transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
@@ -227,7 +228,7 @@ impl Lookups {
                 (None, _) => lookup.answers.push(Err(ErrorCode::OffsetNotAvailable)),
             }
         }
-        (lookup.respond)(lookup.to, &lookup.questions, &lookup.answers, connections);
+        (lookup.respond)(lookup.to, &lookup.questions, &lookup.answers, replicas, connections);
     }
 }
 
@@ -235,6 +236,7 @@ fn respond(
     to: Responder,
     questions: &[Question],
     answers: &[Result<Found, ErrorCode>],
+    _: &Replicas,
     connections: &mut Connections,
 ) {
     let version = to.header.version;
@@ -267,12 +269,14 @@ pub(super) enum Wanted {
     /// A time, or one of the other negative constants.
     Time(i64, Isolation),
     EndOfEpoch(i32),
+    /// No offset, only that this replica lacks nothing that was acknowledged. It need not lead.
+    WholeLog,
 }
 
 pub(super) struct Question {
     pub topic: TopicName,
     pub index: i32,
-    id: Result<PartitionId, ErrorCode>,
+    pub id: Result<PartitionId, ErrorCode>,
     epoch: i32,
     wanted: Wanted,
     search: Option<Search>,
@@ -309,6 +313,9 @@ impl Question {
         replicas: &mut Replicas,
         arrival: Arrival,
     ) -> Result<Option<Moment>, ErrorCode> {
+        if matches!(self.wanted, Wanted::WholeLog) && replicas.is_fit_follower(now, self.id?) {
+            return pass_barrier(now, replicas, self.id?, arrival, Claim::Absence);
+        }
         let leading = leading_in(replicas, self.id?, self.epoch)?;
         match self.wanted {
             Wanted::EndOfEpoch(asked) if knows_end_of(&leading, asked) => Ok(None),
@@ -350,7 +357,7 @@ impl Question {
             // The source's records have the same offsets here, up to the promotion.
             (0.., Some(Mirror { is_promoted: false, .. })) if asked != epoch.0 => (asked, Offset::MAX),
             (0.., Some(&Mirror { first_epoch, .. })) if asked < first_epoch.0.min(epoch.0) => {
-                (asked, log.first_batch_after(LeaderEpoch(first_epoch.0 - 1)).max(log.start()))
+                (asked, log.first_batch_after(LeaderEpoch(first_epoch.0 - 1)).max(log.kept_from()))
             }
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
@@ -379,6 +386,7 @@ impl Question {
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) =
             (leading.log.kept_from(), leading.log.end(), Offsets::of(leading.log).end_for(isolation));
+        let high_watermark = leading.high_watermark;
         let uploaded = replicas.image().tiers.get(id).filter(|_| start < leading.log.start());
         let time = match asked {
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
@@ -402,13 +410,13 @@ impl Question {
                 return Ok(found);
             }
             // The record with the greatest time may still be being replicated.
-            if committed < search.log_end {
+            if high_watermark < search.log_end {
                 return Ok(None);
             }
             if search.time == i64::MIN {
                 return Ok(Some(NOTHING));
             }
-            // It has been deleted or compacted away. The greatest that is left is no earlier than another segment's.
+            // It is deleted, compacted away or not yet stable. The greatest that is left is no earlier than another segment's.
             let earlier = leading_in(replicas, id, self.epoch)?.log.max_timestamp_before(search.time);
             (search.time, search.scan_from) = (earlier.unwrap_or(i64::MIN), Some(start));
             search.greatest = Some(NOTHING);

@@ -7,6 +7,7 @@ use shoal_kafka_codec::messages::offset_for_leader_epoch_response::{
 };
 use shoal_kafka_codec::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use shoal_metadata::Operation;
+use shoal_replication::Replicas;
 
 use super::list_offsets::{Found, Question, Wanted};
 use crate::Api;
@@ -30,6 +31,7 @@ fn respond(
     to: Responder,
     questions: &[Question],
     answers: &[Result<Found, ErrorCode>],
+    _: &Replicas,
     connections: &mut Connections,
 ) {
     let mut answers = answers.iter();

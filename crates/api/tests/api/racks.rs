@@ -46,9 +46,9 @@ fn only_a_follower_in_the_consumers_rack_serves_it_however_that_is_typed() {
         (0, "rack2", 0, Outcome::Served),
         (0, "nowhere", 0, Outcome::Served),
         (1, "", 0, Outcome::Refused),
-        (1, "rack2", 0, Outcome::Refused),
-        (2, "rack2", 0, Outcome::Refused),
-        (1, "rack1", 3, Outcome::Refused),
+        (1, "rack2", 0, Outcome::SentTo(0)),
+        (2, "rack2", 0, Outcome::SentTo(0)),
+        (1, "rack1", 3, Outcome::SentTo(0)),
     ] {
         assert_eq!(first_read(&mut cluster, broker, rack, offset), outcome, "{rack:?} at {broker}");
     }
@@ -73,7 +73,7 @@ fn a_setting_brings_all_consumers_back_to_their_leaders() {
     let settings = Settings::parse([("follower.fetching.enable".into(), "false".into())].into()).unwrap();
     cluster.commit([Record::SettingsChanged(Box::new(settings))]);
     let outcomes = [0, 1].map(|broker| first_read(&mut cluster, broker, "rack1", 0));
-    assert_eq!(outcomes, [Outcome::Served, Outcome::Refused]);
+    assert_eq!(outcomes, [Outcome::Served, Outcome::SentTo(0)]);
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //! - The controller's answer, the *read index*, is Raft's ReadIndex. From the image of that index on, we know every earlier decision.
 //! - For one partition, the other replicas that count will do instead, since any successor is one of them. Each names the
 //!   partitions that have changed since our image. A follower waits for every such change, and a leader only for a later epoch.
-//! - A leader needs neither once a later write is committed, so a consumer at the end of its log asks nobody.
+//! - A leader needs neither once a later write is committed.
 //!
 //! The replicas are asked first, so a cluster that is well leaves its controller alone.
 

@@ -148,6 +148,12 @@ impl Replicas {
         Some(cx.log(id))
     }
 
+    /// Whether we follow, and for all we know hold every acknowledged record.
+    pub fn is_fit_follower(&mut self, now: Now, id: PartitionId) -> bool {
+        self.set_time(now);
+        matches!(self.roles.get(&id), Some(Role::Follower(it)) if it.is_fit_to_serve(&mut self.cx))
+    }
+
     /// The followers to which we, as the leader, would send consumers.
     pub fn followers_for_readers(&mut self, id: PartitionId) -> Vec<BrokerId> {
         match self.roles.get(&id) {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
-use shoal_base::{Batch, BrokerId, Offset};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_metadata::{Partition, ReplicaState};
 use tracing::debug;
 
@@ -33,6 +33,8 @@ pub struct Consumer {
     pub rack: String,
     /// The follower that its leader has sent it to.
     preferred: Option<Connection>,
+    /// The leader's epoch at that time.
+    sent_in: Option<LeaderEpoch>,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
@@ -48,6 +50,7 @@ impl Sim {
             max_wait: ms(500),
             rack,
             preferred,
+            sent_in: None,
             sim,
             partition,
             route,
@@ -227,6 +230,7 @@ impl Consumer {
     /// Moves into this broker's rack and reads there next, as if a leader had sent it there long ago.
     pub fn prefer(&mut self, broker: BrokerId) {
         (self.rack, self.preferred) = (self.sim.rack_name(broker), Some(self.sim.connect(broker)));
+        self.sent_in = None;
     }
 
     pub fn preferred(&self) -> Option<BrokerId> {
@@ -241,6 +245,16 @@ impl Consumer {
                 self.sim.world().checks.ledger.check_start(&self.partition, self.position + 1);
                 self.position = self.position.max(self.start().await);
                 self.sim.world().tally.add("clients: readers overtaken by deletion", 1);
+            }
+            // As franz-go does, it keeps its preferred replica unless the metadata has news.
+            Err(Trouble::Refused(ResponseError::NotLeaderOrFollower))
+                if self.preferred.is_some()
+                    && self
+                        .sim
+                        .state_of(&self.partition)
+                        .is_some_and(|it| Some(it.epoch) == self.sent_in) =>
+            {
+                self.sim.sleep(ms(100)).await
             }
             Err(_) if self.preferred.is_some() => self.preferred = None,
             fetched => _ = self.note(fetched),
@@ -290,15 +304,11 @@ impl Consumer {
         let followed = self.sim.followed_at(connection.broker, partition);
         let buried = self.sim.world().checks.ledger.buried(partition);
         let purged = self.sim.world().checks.ledger.purged(partition);
-        let (known, led) = (self.sim.world().checks.ledger.end(partition), || {
-            self.sim.state_of(partition).map(|it| (it.leader, it.epoch))
-        });
-        let before = led();
+        let known = self.sim.world().checks.ledger.end(partition);
+        let epoch = self.sim.state_of(partition).map(|it| it.epoch);
         let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait, &self.rack).await?;
         let broker = connection.broker;
-        let has_led = before == led() && before.is_some_and(|(leader, _)| leader == Some(broker));
-        if has_led
-            && answer.high_watermark == from
+        if answer.high_watermark == from
             && from < known
             && !self.sim.world().checks.may_have_lost
             && !self.sim.world().checks.has_reverted
@@ -309,7 +319,12 @@ impl Consumer {
             );
         }
         if answer.preferred_read_replica.0 >= 0 {
-            self.preferred = Some(self.sim.connect(BrokerId(answer.preferred_read_replica.0)));
+            let replica = BrokerId(answer.preferred_read_replica.0);
+            let is_sent_back = followed.as_ref().is_some_and(|it| it.leader == Some(replica));
+            if is_sent_back && self.preferred.is_none() {
+                self.route.failed(None);
+            }
+            (self.preferred, self.sent_in) = ((!is_sent_back).then(|| self.sim.connect(replica)), epoch);
         }
         if let Some(state) =
             followed.filter(|it| self.sim.followed_at(broker, partition).as_ref() == Some(it))

@@ -232,9 +232,22 @@ impl Cursor {
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
+                ErrorCode::NotLeaderOrFollower if let Some(leader) = self.way_back(cx.replicas, terms) => {
+                    (part.error, part.preferred_replica) = (None, Some(leader));
+                    Progress::Answered
+                }
                 _ => Progress::Answered,
             }
         })
+    }
+
+    /// The leader, for a consumer that may have us as its preferred replica. On an error it would ask for metadata, find
+    /// no news there, and ask here again. Every client follows a preferred replica, if that comes without an error.
+    fn way_back(&self, replicas: &Replicas, terms: &Terms) -> Option<BrokerId> {
+        let (leader, epoch) = replicas.leader_of(self.id?)?;
+        let may_prefer_us = !matches!(terms.whereabouts, Whereabouts::Unknown);
+        let would_find_no_news = self.epoch < 0 || self.epoch == epoch.0;
+        (may_prefer_us && would_find_no_news && replicas.leading(self.id?).is_err()).then_some(leader)
     }
 
     /// For what was gathered earlier, since the right may have been taken back while the fetch waited.
@@ -263,16 +276,6 @@ impl Cursor {
             Some(ErrorCode::NotLeaderOrFollower) if matches!(terms.whereabouts, Whereabouts::Here) => {
                 self.examine_as_follower(cx, id, part, terms)?
             }
-            // The consumer knows who leads, and we are not in its rack, so it is here by a mistake of its own.
-            // librdkafka makes one, and would take an error for old news and ask here for ever.
-            Some(ErrorCode::NotLeaderOrFollower)
-                if matches!(terms.whereabouts, Whereabouts::Rack(_))
-                    && let Some((leader, epoch)) = cx.replicas.leader_of(id)
-                    && epoch.0 == self.epoch =>
-            {
-                part.preferred_replica = Some(leader);
-                return Ok(Progress::Answered);
-            }
             Some(error) => return Err(error),
         };
         if let Whereabouts::Rack(rack) = &terms.whereabouts
@@ -284,6 +287,8 @@ impl Cursor {
             part.preferred_replica = cx.racks.choose(cx.now.at, cx.replicas, to, rack, (id, self.offset));
         }
         if part.preferred_replica.is_some() {
+            // This answer does not wait at the barrier.
+            part.bounds = part.bounds.without_end();
             return Ok(Progress::Answered);
         }
         if self.offset < offsets.end_for(terms.isolation)
@@ -315,7 +320,13 @@ impl Cursor {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
-        let misleading = self.offset >= offsets.end_for(isolation) && !leading.is_settled();
+        let mut misleading = !leading.is_settled();
+        // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
+        if self.offset >= offsets.end_for(isolation)
+            && pass_barrier(now, replicas, id, arrival, Claim::Absence)?.is_some()
+        {
+            (misleading, part.expecting) = (true, Some(Expecting::Confirmation));
+        }
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.

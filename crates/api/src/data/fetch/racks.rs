@@ -21,6 +21,8 @@ const BETWEEN_WARNINGS: Duration = Duration::from_mins(10);
 /// Where a fetch says that its consumer is.
 pub(super) enum Whereabouts {
     Unknown,
+    /// It names a rack, but reads from followers are off. It may have been sent to one before.
+    Ignored,
     Here,
     Rack(String),
 }
@@ -44,8 +46,10 @@ fn is_in(broker: &Broker, rack: &str) -> bool {
 impl Racks {
     pub fn locate(&mut self, now: Moment, replicas: &Replicas, rack: &str) -> Whereabouts {
         let (image, rack) = (replicas.image(), rack.trim());
-        if rack.is_empty() || !image.settings().fetch_from_followers {
+        if rack.is_empty() {
             Whereabouts::Unknown
+        } else if !image.settings().fetch_from_followers {
+            Whereabouts::Ignored
         } else if replicas.own_registration().is_some_and(|me| is_in(me, rack)) {
             Whereabouts::Here
         } else if image.brokers().any(|broker| is_in(broker, rack)) {
