@@ -3,11 +3,15 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (328)
+## Fixed (354)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
-  [backup-from-when-alone](backup-from-when-alone.md), [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md),
-  [clocks-wrong-together](clocks-wrong-together.md), [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
+  [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
+  [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
+  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
+  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
+  [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
   [commit-to-old-topic](commit-to-old-topic.md), [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md),
   [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md), [crossed-list-changes](crossed-list-changes.md),
@@ -19,56 +23,68 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
-  [healthy-from-the-past](healthy-from-the-past.md), [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
+  [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
+  [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
   [late-mount-hides-records](late-mount-hides-records.md), [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md),
   [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-segments-unreadable](lost-segments-unreadable.md),
-  [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md), [missing-journal](missing-journal.md),
-  [old-replica-after-take-over](old-replica-after-take-over.md), [old-start-after-force](old-start-after-force.md),
-  [old-voters-come-back](old-voters-come-back.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
-  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
-  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
-  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md),
-  [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
-  [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
-  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
-  [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md), [successor-forgets-the-blackout](successor-forgets-the-blackout.md),
-  [survivor-is-not-asked](survivor-is-not-asked.md), [three-seeds-lose-records](three-seeds-lose-records.md), [tiers-after-disasters](tiers-after-disasters.md),
+  [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
+  [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
+  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
+  [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
+  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
+  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
+  [producer-id-after-take-over](producer-id-after-take-over.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md), [recreated-topic](recreated-topic.md),
+  [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
+  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
+  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
+  [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
+  [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
+  [stand-in-expires-early](stand-in-expires-early.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
+  [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
+  [three-seeds-lose-records](three-seeds-lose-records.md), [tiers-after-disasters](tiers-after-disasters.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
-  [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md),
-  [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
-  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
+  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
+  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
   [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
-  [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md), [drained-too-soon](drained-too-soon.md),
-  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
-  [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
-  [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
-  [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
-  [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
-  [force-understates-loss](force-understates-loss.md), [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md),
-  [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md),
-  [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
+  [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
+  [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md), [drained-too-soon](drained-too-soon.md),
+  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
+  [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
+  [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md),
+  [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
+  [follow-new-partition](follow-new-partition.md), [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md),
+  [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
+  [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md),
+  [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md),
+  [json-mangles-bytes](json-mangles-bytes.md), [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
+  [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
+  [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [long-key-refused](long-key-refused.md), [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md),
   [new-disk-false-alarm](new-disk-false-alarm.md), [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md),
   [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md), [old-folder-restamped](old-folder-restamped.md),
   [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
   [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md), [quota-refuses-writes](quota-refuses-writes.md),
   [recreated-for-producer](recreated-for-producer.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [restart-forgets-damage](restart-forgets-damage.md), [restore-strands-consumers](restore-strands-consumers.md),
-  [right-password-called-wrong](right-password-called-wrong.md), [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md),
-  [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
-  [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md),
-  [status-misjudges-damage](status-misjudges-damage.md), [unawaited-write-dropped](unawaited-write-dropped.md),
-  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
-  [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
+  [restore-strands-consumers](restore-strands-consumers.md), [right-password-called-wrong](right-password-called-wrong.md),
+  [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md),
+  [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md),
+  [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
+  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
+  [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
@@ -79,10 +95,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
   [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-waits-for-ever](drain-waits-for-ever.md),
   [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [follow-after-grow](follow-after-grow.md),
-  [follow-recreated](follow-recreated.md), [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
-  [full-then-retention](full-then-retention.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
-  [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
-  [idle-leader-stays](idle-leader-stays.md), [interface-made-anew](interface-made-anew.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
+  [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
+  [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
+  [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
+  [interface-made-anew](interface-made-anew.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
@@ -100,10 +117,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md), [costly-chain](costly-chain.md),
   [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md), [deleted-onlooker](deleted-onlooker.md),
   [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),
-  [login-outlasts-password](login-outlasts-password.md), [nobody-demotes](nobody-demotes.md), [old-password-stays](old-password-stays.md),
-  [one-open-broker](one-open-broker.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md),
-  [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
-  [stranger-demotes](stranger-demotes.md).
+  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [nobody-demotes](nobody-demotes.md), [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md), [pinned-answers](pinned-answers.md),
+  [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md),
+  [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [blind-witness](blind-witness.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
@@ -115,11 +132,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
+  [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
   [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
-  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md), [large-packets-lost](large-packets-lost.md),
-  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md),
-  [limping-leader](limping-leader.md), [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
+  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
+  [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-packets-lost](large-packets-lost.md),
+  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md),
+  [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
+  [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
   [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
@@ -132,17 +153,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reassignment-undone](reassignment-undone.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
   [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [retired-address-admitted](retired-address-admitted.md), [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md),
-  [runbook-waits-for-ever](runbook-waits-for-ever.md), [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md),
-  [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
-  [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
-  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
-  [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
-  [tickles-starve](tickles-starve.md), [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md),
-  [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md), [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md),
-  [upgrade-never-run](upgrade-never-run.md), [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md),
-  [young-gap](young-gap.md).
+  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
+  [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md),
+  [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
+  [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
+  [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
+  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [start-blames-the-write](start-blames-the-write.md), [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md),
+  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md), [two-clean-stops](two-clean-stops.md),
+  [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
+  [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
+  [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
 ## Partly fixed (16)
 
@@ -166,12 +187,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (149)
+## There was no time for these (123)
 
-- **Lost data:** [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
-  [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
-  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
-  [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
+- **Lost data:** [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
@@ -183,40 +201,29 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
-  [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md),
-  [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
-  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
-  [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
   [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md),
   [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
-  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
-  [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
-  [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
+  [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
-  [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
-  [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
-  [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
@@ -225,18 +232,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
-  [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
   [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
-  [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
-  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
@@ -254,7 +258,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
   [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
-  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
   [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md),
@@ -269,16 +272,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-skips-objects](erasure-skips-objects.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
-  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
-  [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
-  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
-  [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
-  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
-  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md),
+  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
-  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
   [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
