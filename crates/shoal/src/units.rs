@@ -37,7 +37,8 @@ mod tests {
             ("retention.ms", "0.125s", Some("125")),
             ("retention.ms", "3,600s", None),
             ("retention.ms", "8.760h", None),
-            ("retention.ms", "PT3,600S", None),
+            // What begins with no digit goes to the broker as it is, and is refused there.
+            ("retention.ms", "PT3,600S", Some("PT3,600S")),
             ("retention.ms", "3 600s", None),
             ("retention.bytes", "1.000GB", None),
             ("retention.bytes", "1 000GB", None),
