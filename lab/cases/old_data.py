@@ -146,22 +146,21 @@ def folder_is_unmounted_amid_an_upload(cluster):
 @case
 def one_broker_keeps_the_old_store(cluster):
     """The store is moved as the guide says, but broker 1 is started with the old URL. Once all seems well, the URL is
-    corrected, and the old store is removed. To notice the mistake is enough."""
+    corrected, and the old store is removed."""
     old, new = with_store(cluster, 3), cluster.folder / "new"
     values = fill(cluster, 0, 100)
     await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM), shutil.copytree(old, new)
     for broker in 1, 2, 3:
         cluster.environment["SHOAL_OBJECT_STORE"] = str(old if FAULT and broker == 1 else new)
         cluster.start(broker)
-    if not (cluster.healthy() and until(60, lambda: cluster.leader("t") == 1)):
-        assert "store" in cluster.cli("status").stdout, "broker 1 does not lead again"
-        return
+    assert until(90, lambda: cluster.leader("t") == 1), "broker 1 does not lead again"
     values += fill(cluster, 100, 100)
-    if not (until(40, lambda: local_start(cluster) == 200) and cluster.healthy()):
-        return
-    cluster.stop(1), cluster.start(1), shutil.rmtree(old), cluster.healthy()
+    until(30, lambda: local_start(cluster) == 200)
+    said = cluster.cli("status").stdout.split()[0]
+    cluster.stop(1), cluster.start(1), shutil.rmtree(old), await_cold(cluster, 200)
     read = len(committed_values(cluster, "t"))
-    return read < 200 and f"the status said Healthy, and {read} of 200 acknowledged records are left"
+    is_wrong = read < 200 or said.startswith("Healthy") == bool(FAULT) or not cluster.healthy()
+    return is_wrong and f"the status said {said}, and {read} of 200 acknowledged records are left"
 
 
 @case

@@ -33,6 +33,16 @@ def objects(store):
 @case
 def drill_deletes_production_objects(cluster):
     """The runbook's drill, with production's settings. The drill's copy of a tiered topic is then deleted."""
+    return delete_in_a_copy(cluster, "adopt")
+
+
+@case
+def unadopted_copy_deletes_production_objects(cluster):
+    """The same, but the copies pass for the originals, as cloned volumes do."""
+    return delete_in_a_copy(cluster, "adopt --moved")
+
+
+def delete_in_a_copy(cluster, adoption):
     with_store(cluster, 3)
     values = fill(cluster, 0, 100)
     await_cold(cluster, 50)
@@ -43,11 +53,15 @@ def drill_deletes_production_objects(cluster):
     join = ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
     for copy in 4, 5, 6:
         start(cluster, copy, id=copy - 3, join=join)
-    if cluster.tell_seeds("adopt", join).returncode == 0 and FAULT:
+    assert (adopted := cluster.tell_seeds(adoption, join)).returncode == 0, adopted.stderr
+    if FAULT:
         assert until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
     time.sleep(30)
     read = cluster.cli("consume t", seconds=20).stdout.split()
-    return read != values and f"production reads {len(read)} of its 100 acknowledged records"
+    if read != values:
+        return f"production reads {len(read)} of its 100 acknowledged records"
+    said = cli_at(cluster, 4, "status").stdout
+    return "belongs to another copy" not in said and f"the copy does not say that the store is another's: {said}"
 
 
 @case

@@ -166,6 +166,10 @@ impl Image {
         self.registrations.wrapping_sub(broker.ordinal) >= LEAP
     }
 
+    pub fn lineage(&self) -> crate::Lineage {
+        crate::Lineage { leaps: self.registrations / LEAP, unix_ms: self.tiers.branched_ms.unwrap_or(0) }
+    }
+
     /// Whether this is the broker's newest registered run.
     pub fn is_current(&self, id: BrokerId, incarnation: Incarnation) -> bool {
         self.broker(id).is_some_and(|broker| broker.incarnation() == incarnation)
@@ -285,6 +289,7 @@ impl Image {
     /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
+        self.tiers.branched_ms = (self.version >= Version::THIRD).then_some(unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);

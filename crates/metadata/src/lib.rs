@@ -66,6 +66,8 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
-pub use tiers::{BadObject, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers};
+pub use tiers::{
+    BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers,
+};
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};

@@ -112,7 +112,8 @@ impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::Tiering(_) | Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
+            Self::Tiering(change) => change.since(),
+            Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
             _ => Version::FIRST,
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version};
 use uuid::Uuid;
 
 use crate::Image;
@@ -90,6 +90,10 @@ pub enum StoreTrouble {
     /// Its store answers, but lacks the cluster's marker.
     OtherStore,
     Away(String),
+    /// Its store has the marker, but belongs to another copy of the cluster.
+    NotOwned,
+    /// Its store has the marker, but lacks what other brokers have just written to theirs.
+    Unshared,
 }
 
 impl fmt::Display for StoreTrouble {
@@ -97,6 +101,8 @@ impl fmt::Display for StoreTrouble {
         match self {
             Self::NotConfigured => f.write_str("no object store is configured"),
             Self::OtherStore => f.write_str("the object store lacks the cluster's marker"),
+            Self::NotOwned => f.write_str("the object store belongs to another copy of this cluster"),
+            Self::Unshared => f.write_str("the object store lacks what other brokers write to theirs"),
             Self::Away(why) => write!(f, "the object store is away or slow ({why})"),
         }
     }
@@ -112,6 +118,14 @@ impl StoreId {
     }
 }
 
+/// Tells apart the clusters that have gone on from copies of one. It changes with each take-over and each adoption of backups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lineage {
+    pub leaps: u32,
+    /// The date of the last, or 0 if that was before cluster version 11.
+    pub unix_ms: i64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TierChange {
     StoreMarked(StoreId),
@@ -120,6 +134,20 @@ pub enum TierChange {
     BadObjectsFound(PartitionId, Vec<BadObject>),
     /// Whether the objects of this deleted topic have yet to be deleted.
     Emptying(Uuid, bool),
+    /// The date of the cluster's [`Lineage`].
+    Branched(i64),
+}
+
+impl TierChange {
+    pub(crate) fn since(&self) -> Version {
+        match self {
+            Self::Branched(_)
+            | Self::TroubleReported(_, Some(StoreTrouble::NotOwned | StoreTrouble::Unshared)) => {
+                Version::THIRD
+            }
+            _ => Version::SECOND,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +184,7 @@ pub struct Tiers {
     /// Of each broker's present run.
     pub troubles: OrdMap<BrokerId, StoreTrouble>,
     pub deleted_topics: OrdSet<Uuid>,
+    pub(crate) branched_ms: Option<i64>,
 }
 
 impl Tiers {
@@ -191,6 +220,7 @@ impl Tiers {
             TierChange::Moved(id, tier) => _ = self.partitions.insert(id, tier),
             TierChange::BadObjectsFound(id, bad) if bad.is_empty() => _ = self.bad_objects.remove(&id),
             TierChange::BadObjectsFound(id, bad) => _ = self.bad_objects.insert(id, bad),
+            TierChange::Branched(unix_ms) => self.branched_ms = Some(unix_ms),
             TierChange::Emptying(uuid, true) => _ = self.deleted_topics.insert(uuid),
             TierChange::Emptying(uuid, false) => _ = self.deleted_topics.remove(&uuid),
         }
@@ -209,6 +239,7 @@ impl Tiers {
             self.troubles.iter().map(|(&id, it)| TierChange::TroubleReported(id, Some(it.clone())));
         (self.store.map(TierChange::StoreMarked).into_iter())
             .chain(troubles)
+            .chain(self.branched_ms.map(TierChange::Branched))
             .chain(self.partitions.iter().map(|(&id, &tier)| TierChange::Moved(id, tier)))
             .chain(self.bad_objects.iter().map(|(&id, bad)| TierChange::BadObjectsFound(id, bad.clone())))
             .chain(self.deleted_topics.iter().map(|&uuid| TierChange::Emptying(uuid, true)))

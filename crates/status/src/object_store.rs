@@ -63,6 +63,11 @@ impl ObjectStore {
                     "Check --object-store, and that a folder is mounted and shared by all. If this is the right store, put any object at {}.",
                     self.marker
                 ),
+                StoreTrouble::NotOwned => format!(
+                    "This cluster reads it, but uploads and deletes nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, delete the folder {}/owner in it.",
+                    image.cluster.0
+                ),
+                StoreTrouble::Unshared => "Give every broker the same --object-store: some have a copy of the others'. Until then no broker uploads or deletes, and the disks keep new records.".to_owned(),
                 StoreTrouble::Away(_) => {
                     "Writes go on. Old records cannot be read, and the disks keep new ones until it is back."
                         .to_owned()

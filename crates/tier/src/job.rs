@@ -1,21 +1,22 @@
 //! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_base::{Batches, Offset, mark};
+use shoal_base::{Batches, BrokerId, Offset, mark};
 use shoal_storage::{Aborted, History};
 
 use crate::listing::{Listed, Listing, PAGE};
 use crate::name::{Name, key_after};
 use crate::object::{Block, Index, seal};
-use crate::{leading, reads, upkeep};
+use crate::owner::RollCall;
+use crate::{leading, owner, reads, upkeep};
 
 /// No more are ever under way at once.
-pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS;
+pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + owner::MOST_JOBS;
 /// Stores list and delete no more in one request.
 pub const MOST_KEYS: usize = 1000;
 const MARKER_TEXT: &str =
@@ -29,6 +30,10 @@ pub trait ObjectStore {
     /// The first keys in the folder that sort behind `after`, in order, each with its size.
     fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>>;
     fn delete(&self, keys: &[String]) -> io::Result<()>;
+    /// Tells the calling machine from another with the same address, if anything does.
+    fn machine(&self) -> String {
+        String::new()
+    }
 }
 
 pub struct Job {
@@ -41,6 +46,7 @@ pub struct Job {
 pub(crate) enum Work {
     PutMarker,
     FindMarker,
+    RollCall(Box<RollCall>),
     Upload(Box<Name>, Vec<Batches>, Vec<Aborted>, History),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
@@ -71,8 +77,18 @@ pub(crate) enum Work {
     Count(History, Range<Offset>),
     /// Looks whether a folder that should be empty is.
     Peek,
-    /// Deletes some of the folder's keys.
-    Empty,
+    /// Deletes a page of the folder's keys, behind this one.
+    Empty(String),
+}
+
+impl Work {
+    pub fn changes_objects(&self) -> bool {
+        match self {
+            Self::Upload(..) | Self::Sweep { .. } | Self::Displace(_) | Self::Empty(_) => true,
+            Self::Survey { may_copy, .. } => *may_copy,
+            _ => false,
+        }
+    }
 }
 
 pub struct Done {
@@ -85,7 +101,9 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
-    /// Nothing is left to set aside up to this key.
+    /// Of this run's cards. `None` if the store is another cluster's.
+    Authors(Option<BTreeSet<BrokerId>>),
+    /// Nothing is left to set aside, or to delete, up to this key.
     Surveyed(String),
     /// The log lacks an object that begins at this offset, and that has not been set aside.
     Lacking(Offset),
@@ -121,7 +139,18 @@ impl Job {
     /// Blocks.
     pub fn run(self, store: &dyn ObjectStore) -> Done {
         let place = Place { store, marker: &self.marker, folder: &self.folder };
-        Done { number: self.number, outcome: place.run(self.work) }
+        let outcome = match self.work {
+            // These look for the marker themselves: readers only when something is amiss.
+            Work::PutMarker
+            | Work::FindMarker
+            | Work::RollCall(_)
+            | Work::Upload(..)
+            | Work::List { .. }
+            | Work::Index(_)
+            | Work::Blocks(..) => place.run(self.work),
+            work => place.with_marker(|| place.run(work)),
+        };
+        Done { number: self.number, outcome }
     }
 }
 
@@ -130,36 +159,34 @@ impl Place<'_> {
         match work {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
-            Work::Upload(name, pieces, aborted, history) => match self.rivals_of(&name, &pieces, &history)? {
-                rivals if rivals.is_empty() => self.upload(*name, pieces, aborted)?,
-                rivals => return Ok(Outcome::Rivals(rivals)),
-            },
+            Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
+            Work::Upload(name, pieces, aborted, history) => {
+                self.find_marker()?;
+                match self.rivals_of(&name, &pieces, &history)? {
+                    rivals if rivals.is_empty() => self.upload(*name, pieces, aborted)?,
+                    rivals => return Ok(Outcome::Rivals(rivals)),
+                }
+            }
             Work::List { history, after, before, time } => {
-                return self.search(&history, after, before, time).map(Outcome::Listing);
+                return self.doubting(|| self.search(&history, after, before, time).map(Outcome::Listing));
             }
-            Work::Index(name) => {
-                let range = name.bytes..name.bytes.saturating_add(name.index_bytes.into());
-                let Some(bytes) = self.read(&name, range)? else {
-                    return Ok(Outcome::Bad { is_missing: true });
-                };
-                return Ok(
-                    Index::read(&name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index)
-                );
+            Work::Index(name) => return self.doubting(|| self.read_index(&name)),
+            Work::Blocks(name, blocks, until) => {
+                return self.doubting(|| self.read_blocks(&name, &blocks, until));
             }
-            Work::Blocks(name, blocks, until) => return self.read_blocks(&name, &blocks, until),
             Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
             Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
             Work::Displace(rivals) => self.displace(&rivals)?,
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
-            Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => self.find_marker()?,
+            Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => {}
             Work::Peek => return Ok(Outcome::Lacking(0)),
-            Work::Empty => {
-                let found = self.store.list(self.folder, "", MOST_KEYS)?;
-                if !found.is_empty() {
-                    self.store.delete(&Vec::from_iter(found.into_iter().map(|(key, _)| key)))?;
-                    return Ok(Outcome::Unfinished);
+            Work::Empty(after) => {
+                let found = self.store.list(self.folder, &after, MOST_KEYS)?;
+                let mut keys = Vec::from_iter(found.into_iter().map(|(key, _)| key));
+                self.store.delete(&keys)?;
+                if let Some(last) = keys.pop() {
+                    return Ok(Outcome::Surveyed(last));
                 }
-                self.find_marker()?;
             }
         }
         Ok(Outcome::Finished)
@@ -173,13 +200,43 @@ impl Place<'_> {
         }
     }
 
-    /// It checks the object the way that a reader will come to it.
+    /// What a folder lacks counts only if the store was the right one before and after, and says no when it lacks something.
+    pub fn with_marker<T>(&self, work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+        let check = || {
+            self.find_marker()?;
+            match self.store.get(&format!("{}.absent", self.marker), None) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                Err(error) => Err(Failure::Away(error)),
+                Ok(_) => {
+                    Err(io::Error::other("something answers in its place, even for keys that do not exist")
+                        .into())
+                }
+            }
+        };
+        check()?;
+        let outcome = work()?;
+        check().map(|()| outcome)
+    }
+
+    /// Bad news is believed only the second time, [with the marker](Self::with_marker).
+    fn doubting(&self, read: impl Fn() -> Result<Outcome, Failure>) -> Result<Outcome, Failure> {
+        let outcome = read()?;
+        let is_bad = match &outcome {
+            Outcome::Listing(page) => page.holder_of(page.after).is_none(),
+            Outcome::Blocks(blocks) => blocks.iter().any(Option::is_none),
+            outcome => matches!(outcome, Outcome::Bad { .. }),
+        };
+        if is_bad { self.with_marker(read) } else { Ok(outcome) }
+    }
+
+    /// It checks the object the way that a reader will come to it. The marker is found between two sights of the object, so
+    /// the two are in one store even if a folder was unmounted or mounted meanwhile.
     fn upload(&self, mut name: Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Result<(), Failure> {
-        self.find_marker()?;
         let object = seal(&mut name, pieces, aborted);
         let key = name.key(self.folder);
         self.store.put(&key, object.clone())?;
         let listed = self.store.list(self.folder, &key[..key.len() - 1], 1)?;
+        self.find_marker()?;
         if listed != [(key.clone(), object.len() as u64)] || self.store.get(&key, None)? != object {
             mark!("tier: an upload fails its check");
             return Err(io::Error::other("an object was not read back as it was written").into());
@@ -190,9 +247,17 @@ impl Place<'_> {
     /// `None` if the object is missing.
     fn read(&self, name: &Name, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
         match self.store.get(&name.key(self.folder), Some(range)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => self.find_marker().map(|()| None),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    fn read_index(&self, name: &Name) -> Result<Outcome, Failure> {
+        let Some(bytes) = self.read(name, name.bytes..name.bytes.saturating_add(name.index_bytes.into()))?
+        else {
+            return Ok(Outcome::Bad { is_missing: true });
+        };
+        Ok(Index::read(name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index))
     }
 
     fn read_blocks(&self, name: &Name, blocks: &[Block], until: Offset) -> Result<Outcome, Failure> {
@@ -256,9 +321,6 @@ impl Place<'_> {
             }
             page = self.list(history, low, PAGE.get())?;
         }
-        if page.having(page.after).next().is_none() {
-            self.find_marker()?;
-        }
         Ok(Listing { traced, ..page })
     }
 
@@ -275,13 +337,11 @@ impl Place<'_> {
                 }
             })?;
         }
-        self.find_marker()?;
         Ok(bytes_until.into_values().max().unwrap_or(0))
     }
 
     fn sweep(&self, history: &History, remembered: &History, start: Offset) -> Result<Outcome, Failure> {
         let mut page = self.list(history, 0, PAGE.get())?;
-        let was_empty = page.objects.is_empty();
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
         if let Some(name) = self.first_to_set_aside(remembered, dead.as_slice().iter().map(|it| it.name))? {
             return Ok(Outcome::Lacking(name.base));
@@ -290,8 +350,6 @@ impl Place<'_> {
         if !dead.is_empty() {
             mark!("tier: objects are deleted");
             self.store.delete(&dead)?;
-        } else if was_empty {
-            self.find_marker()?;
         }
         let has_enough = page.is_enough_for(PAGE.get());
         Ok(if has_enough { Outcome::Listing(Listing { after: start, ..page }) } else { Outcome::Unfinished })

@@ -26,16 +26,20 @@ pub enum Lane {
     Sweeps,
     /// The marker, and deleted topics.
     Upkeep,
+    /// The cards that say who may change the store.
+    Owner,
 }
 
 #[derive(Default)]
 pub struct Lanes {
     pub marker: Arc<str>,
+    /// Whether a job [may upload or delete](crate::owner) objects.
+    pub may_change: bool,
     pub jobs: Vec<Job>,
     handed_out: u64,
     /// By their numbers, so the oldest is the first.
     under_way: BTreeMap<u64, (Lane, Moment)>,
-    failing: [Option<Failing>; 4],
+    failing: [Option<Failing>; 5],
     pub failures: u64,
 }
 
@@ -52,6 +56,7 @@ impl Lanes {
 
     /// Returns the job's number.
     pub fn begin(&mut self, now: Moment, lane: Lane, folder: &Arc<str>, work: Work) -> u64 {
+        assert!(self.may_change || !work.changes_objects(), "only the owner of a shared store changes it");
         self.handed_out += 1;
         let (number, marker, folder) = (self.handed_out, Arc::clone(&self.marker), Arc::clone(folder));
         self.under_way.insert(number, (lane, now));

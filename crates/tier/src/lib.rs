@@ -16,6 +16,7 @@ mod leading;
 mod listing;
 mod name;
 mod object;
+mod owner;
 mod reads;
 mod set_aside;
 mod tiering;

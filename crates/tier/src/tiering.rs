@@ -4,13 +4,14 @@ use std::mem::{self, discriminant};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, earliest};
+use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, Version, earliest};
 use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
 use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
 use crate::leading::{Clock, Leading};
+use crate::owner::Owner;
 use crate::reads::{Place, Reads, Remote};
 use crate::upkeep::Upkeep;
 
@@ -48,6 +49,7 @@ pub struct Tiering {
     leading: Leading,
     reads: Reads,
     upkeep: Upkeep,
+    owner: Owner,
     /// Followers keep time too, so that a change of leader loses none.
     clocks: FxHashMap<PartitionId, Clock>,
     trouble: Option<StoreTrouble>,
@@ -73,6 +75,7 @@ impl Tiering {
             leading,
             reads,
             upkeep,
+            owner: Owner::default(),
             clocks,
             trouble,
             is_stirred,
@@ -165,6 +168,7 @@ impl Tiering {
         match lane {
             Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
+            Lane::Owner => self.owner.handle_done(now.at, outcome.ok()),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
             Lane::Uploads => {
                 self.counts.uploads += u64::from(matches!(outcome, Ok(Outcome::Finished)));
@@ -198,6 +202,10 @@ impl Tiering {
         if is_stirred && self.has_store {
             let own = StoreId(self.me.incarnation.0);
             self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
+            self.owner.poll(now.at, image, self.me, &mut self.lanes);
+            if !mem::replace(&mut self.lanes.may_change, self.owner.may_change(image)) {
+                self.leading.review_soon(now.at);
+            }
         }
         self.leading.poll(now, image, store, self.has_store.then_some(&mut self.lanes));
         if self.test_at.take_if(|at| *at <= now.at).is_some() {
@@ -206,10 +214,11 @@ impl Tiering {
         self.reads.poll(now.at, &mut self.lanes);
         self.note_findings(now, store);
         if is_stirred {
-            self.review_trouble(now.at);
+            self.review_trouble(now.at, image);
         }
         if is_stirred || !self.lanes.jobs.is_empty() {
-            self.stir_at = earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at)]);
+            self.stir_at =
+                earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at), self.owner.look_at]);
         }
         if mem::take(&mut self.leading.has_news) || is_stirred && self.requests(image).next().is_some() {
             // Tiered topics are refused until the store is on record.
@@ -253,9 +262,16 @@ impl Tiering {
     }
 
     /// An error's words may differ each time, so those on record stay for as long as the trouble does.
-    fn review_trouble(&mut self, now: Moment) {
-        let trouble =
-            if self.has_store { self.lanes.trouble(now) } else { Some(StoreTrouble::NotConfigured) };
+    fn review_trouble(&mut self, now: Moment, image: &Image) {
+        let of_owner = self.owner.trouble.clone().map(|it| match image.version < Version::THIRD {
+            true => StoreTrouble::Away(it.to_string()),
+            false => it,
+        });
+        let trouble = if self.has_store {
+            self.lanes.trouble(now).or(of_owner)
+        } else {
+            Some(StoreTrouble::NotConfigured)
+        };
         if trouble.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
             match &trouble {
                 Some(trouble) => tracing::warn!("{trouble}"),

@@ -24,6 +24,8 @@ pub struct Upkeep {
     found: Option<StoreId>,
     /// Only the controller's broker empties topics, and a new one begins again.
     emptying: BTreeMap<Uuid, Pass>,
+    /// The topic that had the last turn, and the key behind which it goes on if that turn does.
+    emptied: Option<(Uuid, Option<String>)>,
     /// The topics that were not tiered in this run's first metadata. It looks at each one's folder once, if it is the controller.
     untiered: Option<Vec<TopicId>>,
     /// Those that have objects, until the metadata shows the alarm.
@@ -63,12 +65,19 @@ impl Upkeep {
             return;
         }
         let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Second(at) if at <= now);
+        let due = || self.emptying.iter().filter(|&(_, &pass)| is_due(pass)).map(|(&uuid, _)| uuid);
+        // A topic whose objects cannot be deleted holds up no other.
+        let has_turn = |uuid: &Uuid| {
+            self.emptied.as_ref().is_none_or(|(last, key)| last < uuid || last == uuid && key.is_some())
+        };
+        let next = due().find(has_turn).or_else(|| due().next());
         if self.found != Some(store) {
             let work = if image.tiers.store.is_some() { Work::FindMarker } else { Work::PutMarker };
             lanes.begin(now, Lane::Upkeep, &Arc::default(), work);
             self.under_way = Some(Task::Marker(store));
-        } else if let Some((&uuid, _)) = self.emptying.iter().find(|&(_, &pass)| is_due(pass)) {
-            lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty);
+        } else if let Some(uuid) = next.filter(|_| lanes.may_change) {
+            let after = self.emptied.take().filter(|it| it.0 == uuid).and_then(|it| it.1).unwrap_or_default();
+            lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty(after));
             self.under_way = Some(Task::Empty(uuid));
         } else if is_controller
             && let Some(topic) = std::iter::from_fn(|| untiered.pop()).find_map(|id| image.topic(id))
@@ -87,6 +96,8 @@ impl Upkeep {
                     .entry(uuid)
                     .and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
             }
+            (Task::Empty(uuid), Some(Outcome::Surveyed(key))) => self.emptied = Some((uuid, Some(key))),
+            (Task::Empty(uuid), None) => self.emptied = Some((uuid, None)),
             (Task::Peek(id), Some(Outcome::Lacking(_))) => self.forgotten.push(id),
             (Task::Peek(id), None) => self.untiered.get_or_insert_default().push(id),
             _ => {}

@@ -53,4 +53,8 @@ impl ObjectStore for Store {
     fn delete(&self, keys: &[String]) -> io::Result<()> {
         self.0.delete(keys)
     }
+
+    fn machine(&self) -> String {
+        std::fs::read_to_string("/etc/machine-id").unwrap_or_default()
+    }
 }

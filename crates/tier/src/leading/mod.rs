@@ -242,6 +242,9 @@ impl Leading {
                 continue;
             };
             let Some((purpose, work)) = led.next_listing(log) else { continue };
+            if work.changes_objects() && !lanes.may_change {
+                continue;
+            }
             led.is_listing = true;
             self.listings
                 .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));

@@ -135,6 +135,9 @@ impl Uploads {
         store: &mut Store,
         lanes: &mut Lanes,
     ) {
+        if !lanes.may_change {
+            return self.go_on_at = None;
+        }
         self.go_on_at = self.rests_until.filter(|_| !self.due.is_empty() || !self.gathering.is_empty());
         if self.go_on_at.is_some() {
             return;

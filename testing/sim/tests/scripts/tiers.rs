@@ -354,12 +354,19 @@ fn a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store() {
         assert_eq!(sim.tally_of(JOBS), jobs, "an idle cluster leaves the store alone");
         assert!(sim.image().index <= index + 1);
 
+        let calls = sim.tally_of("tier: roll calls");
         sim.wipe(A, Drive::BOTH);
         sim.start(A);
         sim.sleep(secs(2)).await;
         sim.settle().await;
         assert_eq!(sim.log_of(A, &partition).unwrap().start, 200);
-        assert_eq!(sim.tally_of(JOBS), jobs + 1, "the new broker looks for the marker");
+        sim.sleep(secs(60)).await;
+        let calls = sim.tally_of("tier: roll calls") - calls;
+        assert!(
+            (4..=5).contains(&calls),
+            "three sponsors write, and it looks once or twice, but there were {calls}"
+        );
+        assert_eq!(sim.tally_of(JOBS), jobs + calls + 1, "the new broker looks for the marker");
     });
 }
 

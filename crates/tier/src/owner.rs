@@ -1,0 +1,198 @@
+//! Who may change the store. A run uploads and deletes nothing until it knows that its cluster owns the store, and that the
+//! other brokers have the same one. The marker shows neither, since it is copied along with a cluster or a store.
+//!
+//! Both are shown by *cards* in the folder `CLUSTER/owner`. A card's name says that its author knows of one run of one broker.
+//!
+//! - **The store is ours** if it has no cards, or one of our [`Lineage`], or one that was written on this machine at this
+//!   address. So backups that are adopted on other machines do not own it, until an operator has deleted the cards.
+//! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, Version, crc32c, decode, encode};
+use shoal_metadata::{Broker, Image, Lineage, StoreTrouble};
+
+use crate::job::{Failure, MOST_KEYS, Outcome, Place, Work};
+use crate::lanes::{Lane, Lanes};
+
+pub const MOST_JOBS: usize = 1;
+const SPONSORS: usize = 3;
+/// A run that lacks a card looks again after a quarter of the time that it has waited, within these bounds.
+const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
+/// Then it reports trouble.
+const PATIENCE: Duration = Duration::from_secs(12);
+const CARD_TEXT: &str = "This folder says which Shoal cluster may change the objects beside it.\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Card {
+    broker: BrokerId,
+    ordinal: u32,
+    run: Incarnation,
+    author: BrokerId,
+    /// A checksum of the author's machine and address.
+    site: u32,
+    lineage: Lineage,
+}
+
+/// What one job is to write and to look for.
+#[derive(Clone, PartialEq)]
+pub struct RollCall {
+    me: Sender,
+    lineage: Lineage,
+    /// Each broker's newest run, with its ordinal, and whether to give it a card.
+    runs: Vec<(BrokerId, u32, Incarnation, bool)>,
+}
+
+#[derive(Default)]
+pub struct Owner {
+    under_way: Option<RollCall>,
+    /// The last job that ended well, and when.
+    last: Option<(RollCall, Moment)>,
+    /// Those whose card of this run it has seen. `None` unless the store is known to be ours.
+    authors: Option<BTreeSet<BrokerId>>,
+    is_shared: bool,
+    waiting_since: Option<Moment>,
+    pub look_at: Option<Moment>,
+    pub trouble: Option<StoreTrouble>,
+}
+
+/// The live brokers that may reach a store with the marker. Any other changes no store.
+fn users(image: &Image) -> impl Iterator<Item = BrokerId> {
+    let may_reach =
+        |id: &BrokerId| matches!(image.tiers.troubles.get(id), None | Some(StoreTrouble::Unshared));
+    image.brokers().filter(|it| it.is_live()).map(Broker::id).filter(may_reach)
+}
+
+fn is_reported(image: &Image, trouble: &StoreTrouble) -> bool {
+    image.tiers.troubles.iter().any(|(&id, it)| it == trouble && image.is_live(id))
+}
+
+impl Owner {
+    /// While two brokers have different stores, nothing tells which is the right one.
+    pub fn may_change(&self, image: &Image) -> bool {
+        let is_shared = self.is_shared || image.version < Version::THIRD;
+        self.authors.is_some() && is_shared && !is_reported(image, &StoreTrouble::Unshared)
+    }
+
+    pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
+        self.look_at = None;
+        // Until it shows this run, the metadata may be from before an adoption.
+        if image.tiers.store.is_none() || !image.is_current(me.id, me.incarnation) {
+            return;
+        }
+        let (sponsors, has_cards) =
+            (Vec::from_iter(users(image).take(SPONSORS)), image.version >= Version::THIRD);
+        // The first broker that returns from a blackout is the only sponsor.
+        let fewest = if image.brokers().count() < SPONSORS { 1 } else { 2 };
+        let is_enough = |it: &BTreeSet<_>| it.len() >= fewest && sponsors.iter().all(|id| it.contains(id));
+        self.is_shared |= self.authors.as_ref().is_some_and(is_enough);
+        let lack = match self.authors {
+            None => Some(StoreTrouble::NotOwned),
+            Some(_) => (has_cards && !self.is_shared).then_some(StoreTrouble::Unshared),
+        };
+        let looked = self.last.as_ref().map(|it| it.1);
+        self.waiting_since = self.waiting_since.or(looked.map(|_| now)).filter(|_| lack.is_some());
+        let waited = self.waiting_since.zip(looked).map(|(since, at)| at.max(since) - since);
+        self.trouble = lack.filter(|_| waited >= Some(PATIENCE));
+
+        let gets_card =
+            |it: &Broker| has_cards && (it.id() == me.id || it.is_live() && sponsors.contains(&me.id));
+        let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
+        let call = RollCall { me, lineage: image.lineage(), runs: runs.collect() };
+        let is_awaited = sponsors.contains(&me.id) && is_reported(image, &StoreTrouble::Unshared);
+        let pause = waited.map(|it| (it / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1));
+        let due = match &self.last {
+            Some((last, at)) if last.writes_as(&call) => {
+                pause.or(is_awaited.then_some(LOOK_AGAIN.1)).map(|pause| *at + pause)
+            }
+            _ => Some(now),
+        };
+        self.look_at = due.filter(|&at| now < at);
+        if due.is_some_and(|at| at <= now) && lanes.has_room(now, Lane::Owner, MOST_JOBS) {
+            let folder = format!("{}/owner", image.cluster.0).into();
+            lanes.begin(now, Lane::Owner, &folder, Work::RollCall(call.clone().into()));
+            self.under_way = Some(call);
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>) {
+        let call = self.under_way.take().expect("the lane has one job");
+        let Some(Outcome::Authors(found)) = outcome else {
+            // The sponsors may have failed too, and get their time again.
+            return self.waiting_since = None;
+        };
+        self.last = Some((call, now));
+        self.authors = found.map(|found| &found | &self.authors.take().unwrap_or_default());
+    }
+}
+
+impl RollCall {
+    fn to_write(&self) -> impl Iterator<Item = (BrokerId, u32, Incarnation)> {
+        self.runs.iter().filter(|it| it.3).map(|it| (it.0, it.1, it.2))
+    }
+
+    fn writes_as(&self, other: &Self) -> bool {
+        self.lineage == other.lineage && self.to_write().eq(other.to_write())
+    }
+
+    /// A card that is later than this broker's metadata is not.
+    fn is_outdated(&self, card: &Card) -> bool {
+        let of_broker = self.runs.iter().find(|it| it.0 == card.broker).map(|it| it.1);
+        let newest = of_broker.or_else(|| self.runs.iter().map(|it| it.1).max());
+        card.lineage < self.lineage || Some(card.ordinal) < newest
+    }
+}
+
+impl Card {
+    fn key(&self, folder: &str) -> String {
+        format!("{folder}/{}.{}", self.broker, hex::encode(encode(self)))
+    }
+
+    fn parse(folder: &str, key: &str) -> Option<Self> {
+        let card: Self = decode(&hex::decode(key.rsplit_once('.')?.1).ok()?).ok()?;
+        (card.key(folder) == key).then_some(card)
+    }
+}
+
+impl Place<'_> {
+    /// Returns the authors of this run's cards, or `None` if the store is another cluster's.
+    pub fn call_roll(&self, call: &RollCall) -> Result<Option<BTreeSet<BrokerId>>, Failure> {
+        let &RollCall { me, lineage, .. } = call;
+        let site = crc32c(format!("{} {}", self.store.machine(), me.address).as_bytes());
+        let mut cards = self.with_marker(|| self.cards())?;
+        if !cards.is_empty() && cards.iter().all(|it| it.lineage != lineage && it.site != site) {
+            return Ok(None);
+        }
+        for (broker, ordinal, run) in call.to_write() {
+            let card = Card { broker, ordinal, run, author: me.id, site, lineage };
+            if cards.insert(card) {
+                self.store.put(&card.key(self.folder), CARD_TEXT.into())?;
+            }
+        }
+        // Only behind the new ones, so that the store is never without an owner.
+        if call.to_write().next().is_some() {
+            self.find_marker()?;
+            let outdated = cards.iter().filter(|it| call.is_outdated(it)).take(MOST_KEYS);
+            self.store.delete(&Vec::from_iter(outdated.map(|it| it.key(self.folder))))?;
+        }
+        let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
+        Ok(Some(own.map(|it| it.author).collect()))
+    }
+
+    fn cards(&self) -> Result<BTreeSet<Card>, Failure> {
+        let (mut cards, mut after) = (BTreeSet::new(), String::new());
+        loop {
+            let mut found = self.store.list(self.folder, &after, MOST_KEYS)?;
+            cards.extend(found.iter().filter_map(|(key, _)| Card::parse(self.folder, key)));
+            if found.len() < MOST_KEYS {
+                return Ok(cards);
+            }
+            after = found.pop().expect("the page is full").0;
+        }
+    }
+}
+
+#[cfg(test)]
+shoal_golden::pin!("tier-owner": Card);
