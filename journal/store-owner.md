@@ -23,6 +23,8 @@ which changes with each take-over and each adoption of backups. A store is a clu
 
 That costs four puts for each start of a broker, and a few listings. An idle cluster asks nothing. Below cluster version 11 no card is written, but those that are there are heeded.
 
+At first the deleted topics were looked at before the cards in each poll. A controller that got its last card then emptied nothing until something else woke it, which `deleted-topic-leaves-no-objects` showed.
+
 ## What is left
 
 A clone that starts by itself looks just like the original after a blackout with new addresses. Only the original could say otherwise, and it would have to poll the store to do so.

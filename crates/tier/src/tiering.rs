@@ -201,11 +201,12 @@ impl Tiering {
         let is_stirred = mem::take(&mut self.is_stirred) | self.stir_at.take_if(|at| *at <= now.at).is_some();
         if is_stirred && self.has_store {
             let own = StoreId(self.me.incarnation.0);
-            self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
+            self.lanes.marker = image.tiers.store.unwrap_or(own).marker(image.cluster).into();
             self.owner.poll(now.at, image, self.me, &mut self.lanes);
             if !mem::replace(&mut self.lanes.may_change, self.owner.may_change(image)) {
                 self.leading.review_soon(now.at);
             }
+            self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
         }
         self.leading.poll(now, image, store, self.has_store.then_some(&mut self.lanes));
         if self.test_at.take_if(|at| *at <= now.at).is_some() {

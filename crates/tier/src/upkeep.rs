@@ -60,7 +60,6 @@ impl Upkeep {
         });
         self.forgotten.retain(|&id| Tiers::alarm_for_objects_of(image, id).is_some());
         let store = image.tiers.store.unwrap_or(own);
-        lanes.marker = store.marker(image.cluster).into();
         if image.version < Version::SECOND || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
             return;
         }
