@@ -1,19 +1,19 @@
 # drill-deletes-production-objects
 
-**Status:** open, no time. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** A cluster that is started from copied folders, with production's `--object-store`, deletes production's objects.
+**What is left:** a copy of a cluster that starts from cloned volumes, or that is wrongly adopted with `--moved`, can still delete the original's objects. So can a drill of a cluster that has yet to reach version 11. Give those a copy of the store.
 
-**Met:** in one fault.
+**Met:** in rare faults.
 
-**Test:** `drill-deletes-production-objects`.
+**Test:** `unadopted-copy-deletes-production-objects`
 
 **Found by:** an independent check of 0.3.0.
 
-- `drill-deletes-production-objects`: The runbook's drill, with production's settings. The drill's copy of a tiered topic is then deleted. On 0.3.0 it says: "production reads 0 of its 100 acknowledged records"
+In `drill-deletes-production-objects`, backups are adopted on other machines with production's settings, and a tiered topic is deleted there. Production then read 0 of its 100 records.
 
-**Cause:** A cluster that is started from copied folders has production's id, topic ids and store marker. Its retention, DeleteRecords or a topic's deletion removes production's objects, which are the only copy. The runbook's drill restores "the settings", says that "the real cluster ignores them", and never names the store.
+**Cause.** A copy has the cluster's id and its marker, and the marker was all that a broker asked of a store.
 
-**A fix to try:** Fence the store. `shoal adopt` without `--moved` gives a new store generation, which reads inherited objects, writes under its own prefix, and deletes none of the inherited until an operator hands the store over. For cloned devices, put the owner's site in the marker and check it before each deletion.
+**Fix.** [The store has an owner](../store-owner.md). The drill reads it, and changes nothing.
 
-No fix has been tried.
+**Cost.** After a real recovery onto other machines, uploads wait until an operator deletes `CLUSTER/owner`.
