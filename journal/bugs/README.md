@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (354)
+## Fixed (358)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -20,8 +20,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
   [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
-  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
@@ -33,13 +33,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
-  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
-  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
-  [producer-id-after-take-over](producer-id-after-take-over.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](read-errors-for-a-moment.md), [recreated-topic](recreated-topic.md),
-  [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
+  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
+  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
+  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
+  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md), [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
   [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
@@ -66,9 +66,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
   [follow-new-partition](follow-new-partition.md), [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md),
   [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
-  [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md),
-  [json-mangles-bytes](json-mangles-bytes.md), [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
+  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
+  [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
+  [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
+  [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [long-key-refused](long-key-refused.md), [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md),
@@ -94,8 +95,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
   [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
   [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [follow-after-grow](follow-after-grow.md),
-  [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
+  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
@@ -165,8 +167,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (16)
+## Partly fixed (17)
 
+- **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
@@ -187,14 +190,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (123)
+## There was no time for these (118)
 
 - **Lost data:** [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
-  [drill-deletes-production-objects](drill-deletes-production-objects.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
   [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
@@ -202,7 +204,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
@@ -219,7 +221,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
-  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md),
@@ -272,10 +273,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-skips-objects](erasure-skips-objects.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
-  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
-  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md),
+  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),

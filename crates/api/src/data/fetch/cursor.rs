@@ -72,6 +72,8 @@ pub(super) struct Part {
 /// What is under way for a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Expecting {
+    /// Only the leader's word that the partition ends here.
+    End,
     ColdRead,
     Confirmation,
 }
@@ -325,7 +327,7 @@ impl Cursor {
         if self.offset >= offsets.end_for(isolation)
             && pass_barrier(now, replicas, id, arrival, Claim::Absence)?.is_some()
         {
-            (misleading, part.expecting) = (true, Some(Expecting::Confirmation));
+            (misleading, part.expecting) = (true, Some(Expecting::End));
         }
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };

@@ -20,6 +20,8 @@ use crate::topics::TopicKey;
 
 /// How long past its time an empty response waits at the read barrier.
 const GRACE: Duration = Duration::from_secs(1);
+/// The same if all that it lacks is a leader's end, which it can go without.
+const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
 /// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
 /// This is less than any stock client's time-out.
 const GRACE_FOR_A_DISK: Duration = Duration::from_secs(8);
@@ -277,11 +279,13 @@ impl Session {
         poll.urgent |= poll.terms.budget.bytes > may_hold;
 
         let mut until = poll.due;
-        if now.at >= until
-            && poll.terms.budget.bytes == 0
-            && self.parts.iter().any(|part| part.expecting.is_some())
-        {
-            until = until + if self.parts.iter().any(Part::is_loading) { GRACE_FOR_A_DISK } else { GRACE };
+        if now.at >= until && poll.terms.budget.bytes == 0 {
+            let graces = self.parts.iter().filter_map(|part| part.expecting).map(|it| match it {
+                Expecting::End => GRACE_FOR_AN_END,
+                Expecting::Confirmation => GRACE,
+                Expecting::ColdRead => GRACE_FOR_A_DISK,
+            });
+            until = until + graces.max().unwrap_or_default();
         }
         let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now.at < until)
             .then_some(until);
