@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (358)
+## Fixed (370)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -91,10 +91,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
   [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
-  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
-  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
-  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
-  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-waits-for-ever](drain-waits-for-ever.md),
+  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
+  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
+  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
+  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
+  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
   [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
   [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
@@ -110,19 +111,27 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md), [retention-starves-compaction](retention-starves-compaction.md),
-  [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md), [slow-consumer-starves](slow-consumer-starves.md),
-  [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
-  [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
-  [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
-  [unvouched-leader-stays](unvouched-leader-stays.md).
-- **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md), [costly-chain](costly-chain.md),
-  [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md), [deleted-onlooker](deleted-onlooker.md),
-  [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),
-  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
-  [nobody-demotes](nobody-demotes.md), [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md), [pinned-answers](pinned-answers.md),
-  [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md),
-  [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md).
+  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
+  [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
+  [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
+  [sync-while-loading](sync-while-loading.md), [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md),
+  [unheard-partition-stays-taken](unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md),
+  [unreadable-unused-block](unreadable-unused-block.md), [unvouched-leader-stays](unvouched-leader-stays.md),
+  [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md).
+- **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
+  [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
+  [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
+  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
+  [deleted-user-stays-in](deleted-user-stays-in.md),
+  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md), [free-answers](free-answers.md),
+  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
+  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md), [nobody-demotes](nobody-demotes.md),
+  [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
+  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
+  [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
+  [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [blind-witness](blind-witness.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
@@ -179,9 +188,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (3)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -190,7 +200,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (118)
+## There was no time for these (108)
 
 - **Lost data:** [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
@@ -241,9 +251,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-survivors-take-over](two-survivors-take-over.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
-  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
@@ -252,17 +262,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md).
-- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md),
-  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
-  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
-  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
-  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
-  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
-  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md),
-  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
+  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
+  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
 - **Other broken promises:** [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
   [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
@@ -281,7 +285,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
   [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## No test shows these yet (29)
+## No test shows these yet (30)
 
 - **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
@@ -293,8 +297,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
   [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
-  [flood-sidelines-a-broker](flood-sidelines-a-broker.md), [old-password-after-a-crash](old-password-after-a-crash.md),
-  [seal-can-be-forged](seal-can-be-forged.md).
+  [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
+  [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),

@@ -1,18 +1,15 @@
 # config-value-forges-an-audit-line
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** A config's value with a line break can forge a line of the audit log.
-
-**Met:** under attack.
-
-**Test:** `config-value-forges-an-audit-line`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `config-value-forges-an-audit-line`: A user who may change one topic's configs gives one a value with a line break. On 0.3.0 it says: "the user's own line, or its escape code, is in: the log, shoal events, shoal topic settings"
+**How it showed.** A value with a line break put a line of the user's making into the controller's log, and escape codes into two commands' output.
 
-- **Cause.** `in_words` in `controller/src/admin/configs.rs` does not quote. `Chronicle::handle_commit` logs the text as it is.
-- **Fix.** Refuse control characters in values. Escape events wherever they are printed. The key for followers is alike.
+**The cause.** Two keys take any text, and events quoted it as it was.
 
-No fix has been tried.
+**The fix.** The controller refuses a value with a control character inside. Every event has spaces in the place of such characters, whatever it quotes.
+
+**The tests.** The case `config-value-forges-an-audit-line`, which failed before.
+
+**The cost.** A topic that has such a value takes no other change until that is replaced. The refusal names the key.

@@ -1,22 +1,15 @@
 # cut-off-broker-keeps-new-clients-out
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** KafkaJS and kafka-go cannot start if the first broker of their list is cut off from the others.
-
-**Met:** in one fault.
-
-**Test:** `cut-off-broker-keeps-new-clients-out`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `cut-off-broker-keeps-new-clients-out`: The first broker of a bootstrap list is cut off from the others, which go on. A new KafkaJS consumer must read. In the control that broker is killed instead. On 0.3.0 it says: "KafkaJS read nothing: ['KafkaJSConnectionClosedError: Closed connection']"
+**How it showed.** A new consumer of KafkaJS ended with "Closed connection" if the first broker of its list was cut off from the others.
 
-**The cause.** `Api::unless_cut_off` (`api/src/cluster/mod.rs`) closes the connection at ApiVersions, after it was accepted. KafkaJS takes the next seed only on a connection error, and a clean close is none.
-kafka-go seems to take the next only if its dial fails.
+**The cause.** That broker closed the connection at ApiVersions. KafkaJS takes its next seed only after an error of the connection, and a clean close is none.
 
-**A fix.** Stop listening on the client ports while cut off, so that connecting is refused. A reset in place of the close may be enough for KafkaJS.
+**The fix.** The connection is reset there. Later requests still get a clean close, since a reset could cost the answers before them. To stop listening would also shut `shoal status` out of a lone survivor. [kafka-go](cut-off-broker-keeps-kafka-go-out.md) is not helped.
 
-**The same mistake,** by reading: a restarted broker that has found no controller, and the two closes in `MetadataRequest::handle`.
+**The tests.** The case `cut-off-broker-keeps-new-clients-out`, which failed before.
 
-No fix has been tried.
+**The cost.** None that a user meets.

@@ -1,19 +1,15 @@
 # data-folder-is-open-to-all
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** Outside the systemd unit, the data folder has the umask's rights, so local users can read records and credentials.
-
-**Met:** in one fault.
-
-**Test:** `data-folder-is-open-to-all`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `data-folder-is-open-to-all`: A broker makes its own folder, under the usual umask. On 0.3.0 it says: "any user of the machine can read 8 of its files"
+**How it showed.** Any user of the machine could read a broker's records and credentials.
 
-**Cause:** The data folder, with records and SCRAM credentials, has the umask's rights. The systemd unit closes it, but a start by hand and the Dockerfile do not.
+**The cause.** Its folders were made with the umask's rights.
 
-**A fix to try:** Modes 0700 and 0600, as backups' folders now have.
+**The fix.** Every folder that a broker makes has the mode 0700. One that is there already keeps its mode, since an operator may have chosen it.
 
-No fix has been tried.
+**The tests.** The case `data-folder-is-open-to-all`, which failed before.
+
+**The cost.** Folders of earlier releases need `chmod 700`, as the changelog says.

@@ -1,17 +1,15 @@
 # denial-by-kafkas-name-for-a-certificate-does-not-bind
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** A DENY does not bind a certificate whose e-mail address is named as Java names it.
-
-**Met:** in rare faults.
-
-**Test:** `denial-by-kafkas-name-for-a-certificate-does-not-bind`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `denial-by-kafkas-name-for-a-certificate-does-not-bind`: Everybody may write to t, but for one certificate whose subject has an e-mail address. The denial names it as RFC 2253 and Kafka do. On 0.3.0 it says: "the denied client's write was stored"
+**How it showed.** A DENY named a subject with an e-mail address as Kafka does, and that client still wrote.
 
-**Cause, and a fix to try:** `subject` in `tls/src/lib.rs` uses the library's short names. Keep only RFC 2253's nine.
+**The cause.** The library has short names for many attributes, and RFC 2253 for nine.
 
-No fix has been tried.
+**The fix.** Every other attribute is written as its number and its bytes.
+
+**The tests.** The case `denial-by-kafkas-name-for-a-certificate-does-not-bind`, which failed before.
+
+**The cost.** ACLs and super users that name such a subject in the old way must be written anew, as the changelog says.

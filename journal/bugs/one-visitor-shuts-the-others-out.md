@@ -1,17 +1,15 @@
 # one-visitor-shuts-the-others-out
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** One user of the dashboard can get the others refused, scrapers too.
-
-**Met:** under attack.
-
-**Test:** `one-visitor-shuts-the-others-out`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `one-visitor-shuts-the-others-out`: A user who may describe the cluster asks for eight pages, and spells `Basic` in another case each time. Then admin asks for the named metrics. On 0.3.0 it says: "admin got HTTP/1.0 429 Too Many Requests"
+**How it showed.** One visitor spelled `Basic` in eight ways, and other users of the pages got 429.
 
-**Cause, and a fix to try:** `Site::survey` goes by the raw header. Go by the user.
+**The cause.** Each spelling of the header took one of the places for surveys.
 
-No fix has been tried.
+**The fix.** A place belongs to the credentials, which have one spelling.
+
+**The tests.** The case `one-visitor-shuts-the-others-out`, which failed before.
+
+**The cost.** None that a user meets.

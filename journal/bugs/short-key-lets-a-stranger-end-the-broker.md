@@ -1,18 +1,15 @@
 # short-key-lets-a-stranger-end-the-broker
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** If the OAuth provider lists an Ed25519 key that is too short, a stranger can end a broker.
-
-**Met:** under attack.
-
-**Test:** `short-key-lets-a-stranger-end-the-broker`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `short-key-lets-a-stranger-end-the-broker`: Beside its good key, the provider lists an Ed25519 key that is one byte short. A stranger names it in a token that nobody has signed. On 0.3.0 it says: "the broker ended: range end index 32 out of range for slice of length 31"
+**How it showed.** The provider listed an Ed25519 key of 31 bytes, and an unsigned token that named it ended the broker.
 
-- **Cause.** `Key::read` in `auth/src/oauth.rs` trusts `DecodingKey::from_jwk`. jsonwebtoken 12 slices the key unchecked in `EdDSAVerifier::new`.
-- **Fix.** Check the length when the key is read.
+**The cause.** The library slices the key without a check.
 
-No fix has been tried.
+**The fix.** A key of another length is left out when the set is read.
+
+**The tests.** The case `short-key-lets-a-stranger-end-the-broker`, which failed before.
+
+**The cost.** None that a user meets.

@@ -1,17 +1,15 @@
 # withdrawn-last-key-goes-on-working
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** If the OAuth provider withdraws its last usable key, tokens of that key are still taken.
-
-**Met:** in rare faults.
-
-**Test:** `withdrawn-last-key-goes-on-working`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `withdrawn-last-key-goes-on-working`: The provider withdraws its only key, and lists no other yet. An unknown key makes the broker fetch the list again. On 0.3.0 it says: "a new token of the withdrawn key was taken after the list was fetched"
+**How it showed.** The provider listed no usable key, and new tokens of the withdrawn one were still taken.
 
-**Cause, and a fix to try:** `Provider::set_keys` treats that as an outage. Let a well-formed set replace the keys.
+**The cause.** Such a set was treated as an outage.
 
-No fix has been tried.
+**The fix.** Every well-formed set replaces the keys. One without a usable key is still complained of, and asked for again every two seconds.
+
+**The tests.** The case `withdrawn-last-key-goes-on-working`, which failed before.
+
+**The cost.** While a provider lists no key by mistake, no token logs in.

@@ -181,3 +181,34 @@ def greatest_time_waits_for_an_open_transaction(cluster):
     error, offset = list_offset(cluster, GREATEST_TIME, isolation=1)
     took = time.monotonic() - began
     return (error or took > 5 or FAULT and offset > 0) and f"error {error} and offset {offset} came after {took:.0f} s"
+
+
+KAFKA_GO_MEMBER = """
+package main
+
+import ("context"; "os"; "strings"; "github.com/segmentio/kafka-go")
+
+func main() {
+	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: strings.Split(os.Args[1], ","), Topic: "t", GroupID: "g"})
+	for {
+		if _, err := reader.FetchMessage(context.Background()); err == nil {
+			return
+		}
+	}
+}
+"""
+
+
+@case
+def cut_off_broker_keeps_kafka_go_out(cluster):
+    """The first broker of a bootstrap list is cut off, and a new member of kafka-go must read. The control kills it."""
+    (source := cluster.folder / "main.go").write_text(KAFKA_GO_MEMBER)
+    program, modules = cluster.folder / "reader", SOURCES.parents[3] / "crates/shoal/tests/clients/go"
+    subprocess.run(["go", "build", "-o", program, source], cwd=modules, check=True)
+    cluster.segment(3), cluster.grow(3), place(cluster, "t", [2, 3])
+    assert until(20, lambda: ask(2, 10, 0, string("g")).take("h") == 0), "the group has no coordinator"
+    cluster.cut([1]) if FAULT else cluster.end(1)
+    time.sleep(15)
+    assert put(cluster, "t", batch(b"k", b"v")), "the other brokers take no writes"
+    reader = subprocess.Popen([program, bootstrap()])
+    return not until(40, lambda: reader.poll() == 0) and "kafka-go read nothing"

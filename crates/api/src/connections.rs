@@ -361,6 +361,13 @@ impl Connections {
         self.hang_up(to.connection, &format!("{why} ({:?})", to.header.key));
     }
 
+    pub fn reset(&mut self, to: Responder, why: &str) {
+        if self.open.contains_key(&to.connection) {
+            self.outputs.push(Output::ResetOnClose(to.connection));
+        }
+        self.close(to, why);
+    }
+
     pub fn respond_and_hang_up(&mut self, to: Responder, response: &impl Encodable) {
         let id = to.connection;
         self.respond(to, response);

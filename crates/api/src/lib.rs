@@ -79,6 +79,8 @@ pub enum Output {
     /// Send this, if anything, ahead of the reply. Call [`Api::handle_acknowledged`] once the client's kernel has acknowledged
     /// all that was sent, unless the reply comes first.
     Probe(ConnectionId, Option<Frame>),
+    /// The `Close` that follows is to reach the client as a failure of the connection.
+    ResetOnClose(ConnectionId),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.

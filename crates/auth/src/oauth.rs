@@ -17,6 +17,7 @@ pub const MECHANISM: &str = "OAUTHBEARER";
 /// How far the provider's clock may be from ours. Kafka allows as much.
 const CLOCK_SKEW_MS: i64 = 30_000;
 const LONGEST_USER: usize = 256;
+const ED25519_BYTES: usize = 32;
 
 /// Whose tokens a broker takes.
 #[derive(Debug)]
@@ -53,7 +54,7 @@ impl Provider {
         Self { issuer, audience, user_claim, keys: RwLock::default(), has_missed_a_key: false.into() }
     }
 
-    /// Takes a JSON Web Key Set in place of the last. One without a usable key changes nothing.
+    /// Takes a JSON Web Key Set in place of the last. One without a usable key is an error, and withdraws all keys.
     pub fn set_keys(&self, json: &[u8]) -> Result<(), String> {
         #[derive(Deserialize)]
         struct Set {
@@ -62,10 +63,11 @@ impl Provider {
         let set: Set =
             serde_json::from_slice(json).map_err(|why| format!("it is no JSON Web Key Set: {why}"))?;
         let keys = Vec::from_iter(set.keys.iter().filter_map(Key::read).map(Arc::new));
-        if keys.is_empty() {
+        let is_empty = keys.is_empty();
+        *self.keys.write().expect("nobody panics with the lock") = keys;
+        if is_empty {
             return Err("it has no public key for RSA, ECDSA or EdDSA signatures".into());
         }
-        *self.keys.write().expect("nobody panics with the lock") = keys;
         Ok(())
     }
 
@@ -123,9 +125,16 @@ impl Key {
         if !signs || matches!(key.algorithm, AlgorithmParameters::OctetKey(_)) {
             return None;
         }
+        let public = DecodingKey::from_jwk(&key).ok()?;
+        // The library would panic on a shorter one.
+        if matches!(key.algorithm, AlgorithmParameters::OctetKeyPair(_))
+            && public.try_get_as_bytes().ok()?.len() != ED25519_BYTES
+        {
+            return None;
+        }
         Some(Self {
             algorithm: json["alg"].as_str().map(str::parse).transpose().ok()?,
-            public: DecodingKey::from_jwk(&key).ok()?,
+            public,
             digest: blake3::hash(json.to_string().as_bytes()).into(),
             id: key.common.key_id,
         })

@@ -154,7 +154,9 @@ impl Site {
                 &format!("this user lacks the right {:?} on the {:?}", right.0, right.1),
             );
         }
-        let Some(survey) = self.survey(if login.is_some() { authorization } else { "" }, login) else {
+        // The scheme can be spelled in many ways, and the credentials in one.
+        let credentials = login.as_ref().and(authorization.split_once(' ')).map_or("", |it| it.1);
+        let Some(survey) = self.survey(credentials, login) else {
             return say(StatusCode::TOO_MANY_REQUESTS, "too many users are watching; use another broker");
         };
         if let Subject::Overview = subject {

@@ -32,7 +32,9 @@ pub enum EventKind {
 }
 
 impl Event {
+    /// The text may quote users, who must not be able to begin a line of the log, or to steer a terminal.
     pub fn new(unix_ms: i64, text: String) -> Self {
+        let text = text.replace(char::is_control, " ");
         Self { unix_ms, text, kind: EventKind::Routine, took: None }
     }
 

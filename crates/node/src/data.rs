@@ -67,6 +67,7 @@ pub enum DataOutput {
     Mute(ConnectionId, Moment),
     /// See [`api::Output::Probe`].
     Probe(ConnectionId, Option<Frame>),
+    ResetOnClose(ConnectionId),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -281,6 +282,7 @@ impl DataPlane {
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
             api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
+            api::Output::ResetOnClose(connection) => DataOutput::ResetOnClose(connection),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin, fencing_token } => {
                 DataOutput::Control(FromData::Admin(token, admin, fencing_token))

@@ -88,10 +88,18 @@ impl Compression {
                 encoder.write_all(plain)?;
                 Ok(encoder.try_finish()?)
             }
-            Codec::Zstd => out.write_all(&zstd::bulk::compress(
-                plain,
-                self.level.unwrap_or(zstd::DEFAULT_COMPRESSION_LEVEL),
-            )?),
+            Codec::Zstd => {
+                use zstd::zstd_safe::CParameter::{ChainLog, HashLog, WindowLog};
+                let level = self.level.unwrap_or(zstd::DEFAULT_COMPRESSION_LEVEL);
+                let mut compressor = zstd::bulk::Compressor::new(level)?;
+                // Higher levels keep the tables of level 19, since their own take 700 MB for a large batch.
+                if level > 19 {
+                    for limit in [WindowLog(23), ChainLog(24), HashLog(22)] {
+                        compressor.set_parameter(limit)?;
+                    }
+                }
+                out.write_all(&compressor.compress(plain)?)
+            }
         }
     }
 }

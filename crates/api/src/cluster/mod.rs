@@ -12,6 +12,7 @@ mod metadata;
 mod missing_topics;
 
 use shoal_base::BrokerId;
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Broker, Image};
 
 use crate::Api;
@@ -28,7 +29,12 @@ impl Api {
         if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata {
             return Some(call);
         }
-        self.connections.close(call.to, "this broker is cut off from the cluster");
+        let why = "this broker is cut off from the cluster";
+        match call.to.header.key {
+            // KafkaJS tries its next seed only if the connection fails. Later on, a reset could cost earlier answers.
+            ApiKey::ApiVersions => self.connections.reset(call.to, why),
+            _ => self.connections.close(call.to, why),
+        }
         None
     }
 

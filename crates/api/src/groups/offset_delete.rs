@@ -6,7 +6,7 @@ use shoal_kafka_codec::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
 use shoal_kafka_codec::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
-use shoal_metadata::Operation;
+use shoal_metadata::{Operation, ResourceKind};
 
 use crate::Api;
 use crate::failure::Outcome;
@@ -23,14 +23,15 @@ impl Handler for OffsetDeleteRequest {
             named.map(|(name, index)| call.to.rights.partition(image, Operation::Read, name, index)),
         );
         let question = Question::DeleteOffsets(found.iter().flatten().copied().collect());
-        let (rights, group) = (call.to.rights.clone(), group_id.clone());
+        if call.to.rights.may(image, Operation::Delete, ResourceKind::Group, &group_id) {
+            call.to.rights.audit(|| {
+                let topics = Vec::from_iter(topics.iter().map(|it| it.name.as_str()));
+                format!("asks to delete offsets of group {:?} in {topics:?}", group_id.as_str())
+            });
+        }
         api.groups.ask_one(call, Ok((&group_id, question)), move |_, answer| {
             let response = OffsetDeleteResponse::default().with_error_code(answer.code());
             let Ok(Answer::DeletedExcept(in_use)) = answer else { return response };
-            rights.audit(|| {
-                let topics = Vec::from_iter(topics.iter().map(|it| it.name.as_str()));
-                format!("asks to delete offsets of group {:?} in {topics:?}", group.as_str())
-            });
             let mut errors = found.into_iter().map(|found| match found {
                 Ok(id) => in_use.contains(&id).then_some(ErrorCode::GroupSubscribedToTopic),
                 Err(error) => Some(error),

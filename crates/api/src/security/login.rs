@@ -51,7 +51,7 @@ enum Stage {
 
 enum Proof {
     Password(Claim),
-    Token { user: String, expires_unix_ms: i64 },
+    Token { user: String, end: Moment },
 }
 
 struct Login {
@@ -294,9 +294,8 @@ impl Logins {
                 let mut response = saying(last_word);
                 match proof {
                     Proof::Password(claim) => _ = self.proven.insert(to.connection, claim),
-                    Proof::Token { user, expires_unix_ms } => {
-                        response.session_lifetime_ms =
-                            self.sessions.begin(now, to.connection, user, expires_unix_ms);
+                    Proof::Token { user, end } => {
+                        response.session_lifetime_ms = self.sessions.begin(now.at, to.connection, user, end);
                     }
                 }
                 connections.respond(to, &response);
@@ -420,7 +419,8 @@ impl Handler for SaslAuthenticateRequest {
             },
             Stage::Bearer => {
                 let provider = logins.policy.tokens.as_ref().expect("the mechanism was offered");
-                match provider.read(&self.auth_bytes, now.unix_ms) {
+                let unix_ms = replicas.timekeeper().time(now).unix_ms;
+                match provider.read(&self.auth_bytes, unix_ms) {
                     // The key may be new, and is now being fetched.
                     Err(why @ shoal_auth::Error::UnknownKey) => {
                         let from = origin.address;
@@ -444,7 +444,8 @@ impl Handler for SaslAuthenticateRequest {
                             Judge::Signer(signer),
                             token,
                         );
-                        login.stage = Stage::Checking(to, Proof::Token { user, expires_unix_ms });
+                        let end = now.at + TokenSessions::lifetime(unix_ms, expires_unix_ms);
+                        login.stage = Stage::Checking(to, Proof::Token { user, end });
                         return;
                     }
                 }

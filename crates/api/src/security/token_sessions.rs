@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now};
+use shoal_base::Moment;
 
 use crate::ConnectionId;
 use crate::alarms::Alarms;
@@ -18,13 +18,16 @@ pub(super) struct TokenSessions {
 }
 
 impl TokenSessions {
+    /// What is left of a token at this date, which is the cluster's and not one machine's.
+    pub fn lifetime(unix_ms: i64, expires_unix_ms: i64) -> Duration {
+        Duration::from_millis(expires_unix_ms.saturating_sub(unix_ms).clamp(1, LONGEST_MS) as u64)
+    }
+
     /// Returns how many milliseconds it lasts. To clients, zero would mean for ever.
-    pub fn begin(&mut self, now: Now, connection: ConnectionId, user: String, expires_unix_ms: i64) -> i64 {
-        let lifetime_ms = expires_unix_ms.saturating_sub(now.unix_ms).clamp(1, LONGEST_MS);
-        let end = now.at + Duration::from_millis(lifetime_ms as u64);
+    pub fn begin(&mut self, now: Moment, connection: ConnectionId, user: String, end: Moment) -> i64 {
         assert!(self.open.insert(connection, (user, end)).is_none(), "the last session was forgotten");
         self.ends.set(end, connection);
-        lifetime_ms
+        ((end.max(now) - now).as_millis() as i64).max(1)
     }
 
     pub fn user_of(&self, connection: ConnectionId) -> Option<&str> {

@@ -211,6 +211,7 @@ impl Cluster {
                 Output::Reply(connection, frame) => {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
+                Output::ResetOnClose(_) => {}
                 Output::Close(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
                     self.first_bytes += usize::from(frame.is_some());

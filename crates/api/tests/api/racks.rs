@@ -46,9 +46,9 @@ fn only_a_follower_in_the_consumers_rack_serves_it_however_that_is_typed() {
         (0, "rack2", 0, Outcome::Served),
         (0, "nowhere", 0, Outcome::Served),
         (1, "", 0, Outcome::Refused),
-        (1, "rack2", 0, Outcome::SentTo(0)),
-        (2, "rack2", 0, Outcome::SentTo(0)),
-        (1, "rack1", 3, Outcome::SentTo(0)),
+        (1, "rack2", 0, Outcome::Refused),
+        (2, "rack2", 0, Outcome::Refused),
+        (1, "rack1", 3, Outcome::Refused),
     ] {
         assert_eq!(first_read(&mut cluster, broker, rack, offset), outcome, "{rack:?} at {broker}");
     }
@@ -73,7 +73,7 @@ fn a_setting_brings_all_consumers_back_to_their_leaders() {
     let settings = Settings::parse([("follower.fetching.enable".into(), "false".into())].into()).unwrap();
     cluster.commit([Record::SettingsChanged(Box::new(settings))]);
     let outcomes = [0, 1].map(|broker| first_read(&mut cluster, broker, "rack1", 0));
-    assert_eq!(outcomes, [Outcome::Served, Outcome::SentTo(0)]);
+    assert_eq!(outcomes, [Outcome::Served, Outcome::Refused]);
 }
 
 #[test]
@@ -84,4 +84,14 @@ fn one_that_knows_the_leader_and_yet_asks_a_follower_in_another_rack_is_sent_to_
     let client = cluster.connect(1);
     let answer = &cluster.call(client, 17, &request).responses[0].partitions[0];
     assert_eq!((answer.error_code, answer.preferred_read_replica.0), (0, 0));
+}
+
+#[test]
+fn a_consumer_that_returns_after_a_refusal_is_sent_to_the_leader() {
+    let mut cluster = with_two_records();
+    for (broker, rack, offset) in [(1, "rack2", 0), (2, "rack2", 0), (1, "rack1", 3)] {
+        let client = cluster.connect(broker);
+        let outcomes = [(); 2].map(|()| read(&mut cluster, client, rack, offset));
+        assert_eq!(outcomes, [Outcome::Refused, Outcome::SentTo(0)], "{rack:?} at {broker}");
+    }
 }

@@ -35,9 +35,13 @@ const LATER_KEYS: &[(&str, Version, &[&str])] = &[
     ("local.retention.bytes", Version::SECOND, &["-2"]),
 ];
 
-/// Refuses the keys and values that the active cluster version does not have yet.
+/// Refuses the keys and values that the active cluster version does not have yet, and values that could forge lines of a page.
 pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) -> Result<(), Refusal> {
     for (name, value) in given {
+        if value.trim().contains(|it: char| it.is_control() && it != '\t') {
+            let message = format!("The value of {name} holds a line break or another control character.");
+            return Err(Refusal::new(RefusalKind::InvalidConfig, message));
+        }
         let later =
             LATER_KEYS.iter().find(|(key, _, earlier)| key == name && !earlier.contains(&value.as_str()));
         let since = later.map_or(Version::FIRST, |&(_, version, _)| version);

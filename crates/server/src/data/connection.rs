@@ -32,6 +32,10 @@ impl Connection {
         Self { framed: Framed::new(stream), failure: None }
     }
 
+    pub fn reset_on_close(&mut self) {
+        self.framed.stream.reset_on_close();
+    }
+
     pub fn note(&mut self, readiness: Readiness) {
         self.framed.stream.note(readiness);
     }

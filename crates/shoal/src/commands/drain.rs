@@ -65,12 +65,11 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
         if broker.copies == 0 && !is_voter {
             break;
         }
-        let may_be_stranded =
-            !broker.state.is_live() && (1..=status.partitions.offline).contains(&broker.copies);
+        let may_be_stranded = (1..=status.partitions.offline).contains(&broker.copies);
         let stranded = if may_be_stranded { leaderless_on(client, id).await? } else { Vec::new() };
         looks_stranded =
             if may_be_stranded && stranded.len() >= broker.copies { looks_stranded + 1 } else { 0 };
-        ensure!(looks_stranded < LOOKS_TO_BE_SURE, why_stranded(id, &stranded));
+        ensure!(looks_stranded < LOOKS_TO_BE_SURE, why_stranded(id, broker.state.is_live(), &stranded));
         let all = bar.length().unwrap_or(0).max(broker.copies as u64);
         bar.set_length(all);
         bar.set_position(all - broker.copies as u64);
@@ -95,10 +94,11 @@ async fn leaderless_on(client: &Client, id: i32) -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn why_stranded(id: i32, partitions: &[String]) -> String {
+fn why_stranded(id: i32, is_live: bool, partitions: &[String]) -> String {
+    let state = if is_live { "is up, but" } else { "is down, and" };
     let named = partitions[..partitions.len().min(MOST_NAMED)].join(", ");
     format!(
-        "broker {id} is down, and what is left on it cannot be moved, since no broker leads {} ({named}{}). Start the brokers \
+        "broker {id} {state} what is left on it cannot be moved, since no broker leads {} ({named}{}). Start the brokers \
          that `shoal status` names. If their disks are gone for good, it says whether `shoal gone` will do or \
          `shoal force-leader` is needed. Or delete those topics. \
          The drain then goes on by itself",

@@ -215,6 +215,7 @@ impl World {
                 DataOutput::CheckPassword(check) => {
                     self.tell_data(broker, DataInput::CheckedPassword(check.run()))
                 }
+                DataOutput::ResetOnClose(_) => {}
                 DataOutput::Close(connection) => self.dismiss(broker, connection),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
                 DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),

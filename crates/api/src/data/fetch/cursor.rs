@@ -234,7 +234,7 @@ impl Cursor {
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
-                ErrorCode::NotLeaderOrFollower if let Some(leader) = self.way_back(cx.replicas, terms) => {
+                ErrorCode::NotLeaderOrFollower if let Some(leader) = self.way_back(cx, terms) => {
                     (part.error, part.preferred_replica) = (None, Some(leader));
                     Progress::Answered
                 }
@@ -245,11 +245,16 @@ impl Cursor {
 
     /// The leader, for a consumer that may have us as its preferred replica. On an error it would ask for metadata, find
     /// no news there, and ask here again. Every client follows a preferred replica, if that comes without an error.
-    fn way_back(&self, replicas: &Replicas, terms: &Terms) -> Option<BrokerId> {
-        let (leader, epoch) = replicas.leader_of(self.id?)?;
-        let may_prefer_us = !matches!(terms.whereabouts, Whereabouts::Unknown);
-        let would_find_no_news = self.epoch < 0 || self.epoch == epoch.0;
-        (may_prefer_us && would_find_no_news && replicas.leading(self.id?).is_err()).then_some(leader)
+    fn way_back(&self, cx: &mut Context<'_>, terms: &Terms) -> Option<BrokerId> {
+        let id = self.id.filter(|&id| cx.replicas.leading(id).is_err())?;
+        let (leader, epoch) = cx.replicas.leader_of(id)?;
+        let would_find_no_news = match terms.whereabouts {
+            Whereabouts::Unknown => false,
+            // A broker that is cut off gives no metadata.
+            _ if self.epoch < 0 => cx.replicas.is_cut_off() || cx.racks.refuse((self.place.0, id), epoch),
+            _ => self.epoch == epoch.0,
+        };
+        would_find_no_news.then_some(leader)
     }
 
     /// For what was gathered earlier, since the right may have been taken back while the fetch waited.

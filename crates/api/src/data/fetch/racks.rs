@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Offset, PartitionId, Recent, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Recent, mark};
 use shoal_metadata::Broker;
 use shoal_replication::Replicas;
 
@@ -36,6 +36,8 @@ enum Course {
 #[derive(Default)]
 pub(super) struct Racks {
     courses: Recent<(ConnectionId, PartitionId), Course, REMEMBERED>,
+    /// The leader's epoch when each consumer that names none was last refused.
+    refusals: Recent<(ConnectionId, PartitionId), LeaderEpoch, REMEMBERED>,
     next_warning: Moment,
 }
 
@@ -64,6 +66,14 @@ impl Racks {
             }
             Whereabouts::Unknown
         }
+    }
+
+    /// Notes a refusal, and returns whether the consumer has had one under this leader already. One that only lacked news
+    /// must not be told to prefer the leader, since KafkaJS would go on preferring it after its death.
+    pub fn refuse(&mut self, key: (ConnectionId, PartitionId), epoch: LeaderEpoch) -> bool {
+        let is_repeated = self.refusals.get(&key) == Some(&epoch);
+        self.refusals.insert(key, epoch);
+        is_repeated
     }
 
     /// For a partition that we lead.
