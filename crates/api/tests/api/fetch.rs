@@ -310,10 +310,13 @@ fn records_that_the_follower_lacks_are_neither_shown_nor_out_of_range() {
     let producer = cluster.connect(0);
     cluster.send(producer, 9, &produce(&[(0, &small())]));
     for offset in [0, 1] {
-        assert_eq!(
-            fetched(&cluster.ask(0, 17, &fetch(&[(0, offset)]).with_max_wait_ms(0))),
-            [(0, 0, vec![])]
-        );
+        let consumer = cluster.connect(0);
+        cluster.send(consumer, 17, &fetch(&[(0, offset)]).with_max_wait_ms(0));
+        // For so long the leader tries to confirm its end.
+        cluster.wait(500);
+        let response = cluster.receive::<FetchRequest>(consumer, 17).unwrap();
+        assert_eq!(fetched(&response), [(0, 0, vec![])]);
+        assert_eq!(response.responses[0].partitions[0].high_watermark, -1);
     }
 }
 

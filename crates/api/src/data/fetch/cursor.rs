@@ -329,7 +329,8 @@ impl Cursor {
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let mut misleading = !leading.is_settled();
         // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
-        if self.offset >= offsets.end_for(isolation)
+        if !misleading
+            && self.offset >= offsets.end_for(isolation)
             && pass_barrier(now, replicas, id, arrival, Claim::Absence)?.is_some()
         {
             (misleading, part.expecting) = (true, Some(Expecting::End));
