@@ -61,6 +61,8 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
+        // On this one, clients abort and take a new epoch.
+        Refusal::ReusedSequence => ErrorCode::UnknownProducerId,
         Refusal::OutsideTransaction => ErrorCode::InvalidTxnState,
         Refusal::EndsElsewhere => ErrorCode::OffsetOutOfRange,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
@@ -74,6 +76,9 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let message = match refusal {
             Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
+            Refusal::ReusedSequence => {
+                Some("An earlier batch had this sequence. Abort the transaction, and do it again.")
+            }
             Refusal::EndsElsewhere => Some("The log does not end where this copy begins."),
             Refusal::Overdue => {
                 Some("The replicas are overloaded or cut off, and do not confirm writes in time.")

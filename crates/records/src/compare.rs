@@ -1,8 +1,13 @@
 //! Whether a batch that a producer sends holds the records of one in the log, however it is dated or compressed.
 
+use std::collections::BTreeSet;
+
 use shoal_base::{Batch, BatchHeader, NewBatch};
 
-use crate::{Allowance, Codec, Record, RecordError, Records, varint};
+use crate::{Allowance, Codec, Record, RecordError, Records};
+
+/// A record may have millions of headers. One beyond these does not count as repeated.
+const MOST_NAMES: usize = 1024;
 
 /// Whether the two differ in their headers at most. This opens neither.
 pub fn has_same_bytes(sent: &NewBatch, stored: &Batch) -> bool {
@@ -10,38 +15,60 @@ pub fn has_same_bytes(sent: &NewBatch, stored: &Batch) -> bool {
         && sent[BatchHeader::SIZE..] == stored[BatchHeader::SIZE..]
 }
 
-/// Whether each record that is left in `stored` has the key, value and headers of the one at its place in `sent`. Each
+/// From the closest to the farthest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Likeness {
+    Same,
+    /// Further headers follow, under names that it had already. Sarama runs its interceptors again for a retry.
+    HeadersRepeated,
+    OtherHeaders,
+    /// In a key or a value.
+    Other,
+}
+
+/// The farthest that a record which is left in `stored` is from the one at its place in `sent`. Each batch
 /// may decompress to `most_bytes`, and what they did is added to `inflated`.
-pub fn has_same_records(
+pub fn likeness(
     sent: &NewBatch,
     stored: &Batch,
     most_bytes: usize,
     inflated: &mut usize,
-) -> Result<bool, RecordError> {
+) -> Result<Likeness, RecordError> {
     let open = |batch| Records::within(batch, Allowance::of(most_bytes));
     let (mut new, mut old) = (open(sent)?, open(stored)?);
     let mut compare = || {
-        let mut next = stored.header().base_offset();
-        while let Some(kept) = old.next_record()? {
+        let (mut next, mut farthest) = (stored.header().base_offset(), Likeness::Same);
+        while farthest != Likeness::Other
+            && let Some(kept) = old.next_record()?
+        {
             while next < kept.offset && new.next_record()?.is_some() {
                 next += 1;
             }
             next += 1;
-            if new.next_record()?.map(contents).transpose()? != Some(contents(kept)?) {
-                return Ok(false);
-            }
+            farthest = farthest.max(new.next_record()?.map_or(Likeness::Other, |it| of_records(it, kept)));
         }
-        Ok(true)
+        Ok(farthest)
     };
     let outcome = compare();
     *inflated += new.inflated() + old.inflated();
     outcome
 }
 
-/// What follows the attributes, the timestamp and the offset.
-fn contents(record: Record<'_>) -> Result<&[u8], RecordError> {
-    let mut rest = &record.encoded[1..];
-    varint::take_long(&mut rest)?;
-    varint::take(&mut rest)?;
-    Ok(rest)
+fn of_records(sent: Record<'_>, stored: Record<'_>) -> Likeness {
+    if (sent.key, sent.value) != (stored.key, stored.value) {
+        return Likeness::Other;
+    }
+    let mut headers = sent.headers().peekable();
+    if !stored.headers().all(|had| headers.next() == Some(had)) {
+        return Likeness::OtherHeaders;
+    }
+    if headers.peek().is_none() {
+        return Likeness::Same;
+    }
+    let names = BTreeSet::from_iter(stored.headers().take(MOST_NAMES).map(|(name, _)| name));
+    if headers.all(|(name, _)| names.contains(name)) {
+        Likeness::HeadersRepeated
+    } else {
+        Likeness::OtherHeaders
+    }
 }

@@ -42,6 +42,8 @@ pub enum Refusal {
     StoreTrouble,
     #[error("the batch does not follow its producer's last")]
     OutOfOrderSequence,
+    #[error("the transactional batch has a sequence that was used, and is no retry")]
+    ReusedSequence,
     #[error("the producer has a newer epoch")]
     StaleProducerEpoch,
     #[error("the producer has a transaction open, and the batch is not transactional")]
@@ -50,6 +52,18 @@ pub enum Refusal {
     EvictedProducer,
     #[error("the log does not end where a mirror's batches begin")]
     EndsElsewhere,
+}
+
+/// What a batch's connection has shown about it, which its log cannot know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shown {
+    None,
+    /// The log does not know its producer, which has nothing earlier to send.
+    First,
+    /// It takes the place of one that got [`Refusal::EvictedProducer`].
+    Replacement,
+    /// Its producer got [`Refusal::ReusedSequence`], and has ended that transaction since.
+    Redone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

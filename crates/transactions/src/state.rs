@@ -185,8 +185,9 @@ impl State {
             Some(was) if was != self.producer => return Err(Refusal::Fenced),
             _ => {}
         }
-        let successor =
-            if owner.may_use(self.producer.id) { self.successor(cx)? } else { cx.new_producer(owner)? };
+        // An id from before the logins is nobody's, and any user could write under it.
+        let is_own = ProducerOwner::of_id(self.producer.id) == owner;
+        let successor = if is_own { self.successor(cx)? } else { cx.new_producer(owner)? };
         if self.may_be_open() {
             mark!("transactions: a new producer aborts its predecessor's transaction");
             self.decide(cx, Cause::Aborted, successor);

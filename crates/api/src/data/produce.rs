@@ -13,17 +13,18 @@ use shoal_base::{
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
+use shoal_replication::{Notice, Refusal, Replicas, Shown, Waiter, Written};
 use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::copies::{Copied, admit_copy};
+use super::given_up::Cause;
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
-use super::transactions::Permits;
+use super::transactions::Participant;
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -38,6 +39,7 @@ const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
+const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
 const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
@@ -189,9 +191,9 @@ impl Handler for Produce {
                         return entry.append(now, replicas, &to, connections, batch, waiter);
                     };
                     let name = self.transactional_id.as_deref();
-                    let permits = &mut api.participant.permits;
+                    let participant = &mut api.participant;
                     let admitted =
-                        entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
+                        entry.admit(now, replicas, &to, participant, (name, producer), (waiter, batch))?;
                     admitted
                         .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
                 })
@@ -328,13 +330,13 @@ impl Entry {
         Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
     }
 
-    /// For a transactional batch. See [`Permits::admit`].
+    /// For a transactional batch. Gives it back unless it is parked for a permit.
     fn admit(
         &self,
         now: Now,
         replicas: &mut Replicas,
         to: &Responder,
-        permits: &mut Permits,
+        participant: &mut Participant,
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
@@ -345,7 +347,11 @@ impl Entry {
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
         let about =
             || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
-        permits.admit(now, (self.id.expect("it has been prepared"), producer), about, write, replicas)
+        let key = (self.id.expect("it has been prepared"), producer);
+        if !participant.writers.admit(key, to.connection, replicas) {
+            return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
+        }
+        participant.permits.admit(now, key, about, write, replicas)
     }
 
     fn append(
@@ -360,19 +366,17 @@ impl Entry {
         let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
             unreachable!("it has been prepared")
         };
-        if let Some(sequence) = self.sequence {
-            if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
-                return Ok(replicas.append_first(now, id, batch, waiter)?);
-            }
-            let given_up = connections.given_up(to.connection);
-            if let Some(given_up) = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record)) {
-                // One that is turned away at once has replaced nothing yet.
-                replicas.append_replacement(now, id, batch, waiter)?;
-                given_up.forget(id, sequence);
-                return Ok(());
-            }
+        let Some(sequence) = self.sequence else { return Ok(replicas.append(now, id, batch, waiter)?) };
+        if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
+            return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
         }
-        Ok(replicas.append(now, id, batch, waiter)?)
+        let given_up = connections.given_up(to.connection);
+        let shown =
+            given_up.as_ref().map_or(Shown::None, |it| it.shown(replicas, id, sequence, first_record));
+        // One that is turned away at once has replaced nothing yet.
+        replicas.append_shown(now, id, batch, shown, waiter)?;
+        given_up.filter(|_| shown != Shown::None).into_iter().for_each(|it| it.forget(id, sequence));
+        Ok(())
     }
 }
 
@@ -429,9 +433,16 @@ impl Api {
         {
             quota.refund(&mut self.connections, *bytes as usize);
         }
-        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
+        let cause = match outcome {
+            Err(Refusal::EvictedProducer) => Some(Cause::Evicted { first_record }),
+            Err(Refusal::ReusedSequence) => {
+                id.and_then(|id| replicas.log(id)).map(|log| Cause::Reused { log_end: log.end() })
+            }
+            _ => None,
+        };
+        if let Some((cause, (id, batch))) = cause.zip(id.zip(*sequence)) {
             let given_up = self.connections.given_up(waiting.to.connection);
-            given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
+            given_up.into_iter().for_each(|it| it.note(id, batch, cause));
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
@@ -512,7 +523,12 @@ impl Produce {
         let refused = self.entries.iter().filter(|entry| matches!(entry.stage, Stage::Failed(_))).count();
         api.meter.at(now.unix_ms).refused += refused as u64;
         let connections = &mut api.connections;
-        if self.acks != 0 {
+        let is_left =
+            |it: &Entry| matches!(&it.stage, Stage::Failed(it) if it.code == ErrorCode::NetworkException);
+        if refused > 0 && self.entries.iter().any(is_left) {
+            // A client that is still there connects again, and repeats the write.
+            connections.close(to, LEFT_CONNECTION);
+        } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {

@@ -4,7 +4,7 @@ use shoal_api::Request;
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Record, TopicConfig};
-use shoal_records::{BatchBuilder, Codec, has_same_records};
+use shoal_records::{BatchBuilder, Codec, Likeness, likeness};
 
 use crate::cluster::{Cluster, frame_of, partition};
 use crate::requests::{batch, fetch, produce};
@@ -27,7 +27,7 @@ fn every_codec_becomes_the_topics_with_its_records_and_dates() {
             let stored = stored(&mut cluster, &sent);
             assert_eq!((Codec::of(stored.header()), stored.header().max_timestamp()), (Ok(codec), 9));
             assert_eq!(stored.header().record_count(), 3);
-            assert_eq!(has_same_records(&sent, &stored, usize::MAX, &mut 0), Ok(true));
+            assert_eq!(likeness(&sent, &stored, usize::MAX, &mut 0), Ok(Likeness::Same));
         }
     }
 }

@@ -130,29 +130,6 @@ impl Leader {
         self.watch(cx);
     }
 
-    pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
-        let check = cx.log(self.id).check_batch(batch.header());
-        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
-    }
-
-    pub fn append_first(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
-        let check = match cx.log(self.id).check_batch(batch.header()) {
-            SequenceCheck::OutOfOrder => SequenceCheck::Next,
-            check => check,
-        };
-        self.examine(cx, batch, check, SequenceCheck::Unknowable, waiter)
-    }
-
-    pub fn append_replacement(
-        &mut self,
-        cx: &mut Context,
-        batch: NewBatch,
-        waiter: Waiter,
-    ) -> Result<(), Refusal> {
-        let check = cx.log(self.id).check_replacement(batch.header());
-        self.examine(cx, batch, check, SequenceCheck::Next, waiter)
-    }
-
     fn take(
         &mut self,
         cx: &mut Context,
@@ -171,6 +148,7 @@ impl Leader {
                 cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
             }
             SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
+            SequenceCheck::Reused => cx.refuse_once_confirmed(self.id, waiter, Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }

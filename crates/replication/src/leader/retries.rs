@@ -1,5 +1,21 @@
-//! Tells a retry from a batch that only has the sequence of an earlier one. KafkaJS sends such batches, since one
-//! partition's error makes it wind back the sequences of all.
+//! Decides whether a batch is new, a retry, or refused. What can be shown to be neither of the first two is refused.
+//!
+//! A sequence alone does not say. KafkaJS winds back the sequences of all partitions after one's error, and librdkafka
+//! uses those of an aborted transaction again. The first row that fits gives the answer.
+//!
+//! | Epoch and sequence | Its producer's transaction | Contents | Answer |
+//! |---|---|---|---|
+//! | An older epoch | | | `StaleEpoch` |
+//! | The next, or a newer epoch's first | | | New |
+//! | Further ahead | | | `OutOfOrder`, or new as a [`Shown::First`] |
+//! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
+//! | Used, but not by one remembered batch | | | `OutOfOrder` |
+//! | Used before the last marker | Open | | `Reused` |
+//! | Used | | The same, or with headers repeated | A retry |
+//! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
+//! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
+//! | Used by the last batch | None | Other keys or values | New |
+//! | Used by an earlier one | None | Other keys or values | `OutOfOrder` |
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -7,14 +23,14 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Batch, NewBatch, Sequence};
-use shoal_records::{has_same_bytes, has_same_records};
+use shoal_base::{Batch, NewBatch};
+use shoal_records::{Likeness, has_same_bytes, likeness};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
-use crate::notice::{Notice, Refusal, Waiter};
+use crate::notice::{Notice, Refusal, Shown, Waiter};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
@@ -22,49 +38,68 @@ const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
 enum Verdict {
     Retry(Original),
     OtherRecords,
-    /// It is not its original byte for byte, and too little of that is left to compare.
+    /// It is not its original byte for byte, and a comparison does not settle it.
     Unknowable,
     Loading,
 }
 
 impl Leader {
-    /// As [`Self::take`], once it is settled whether what has a retry's sequence is one.
-    pub(super) fn examine(
+    pub fn append(
         &mut self,
         cx: &mut Context,
         batch: NewBatch,
-        check: SequenceCheck,
-        if_unknowable: SequenceCheck,
+        shown: Shown,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        if !matches!(check, SequenceCheck::Duplicate { .. }) {
+        if let Some(check) = self.decide(cx, &batch, shown)? {
             return self.take(cx, batch, check, waiter);
         }
-        let sequence = batch.header().sequence().expect("only a sequence makes a duplicate");
-        let check = match self.judge(cx, &batch, sequence)? {
-            Verdict::Retry(original) => original.into(),
-            Verdict::OtherRecords => SequenceCheck::Next,
-            Verdict::Unknowable => if_unknowable,
-            Verdict::Loading => {
-                self.writes.doubted.push(Doubted { batch, if_unknowable, waiter, since: cx.now.at });
-                self.watch(cx);
-                return Ok(());
-            }
+        self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
+        self.watch(cx);
+        Ok(())
+    }
+
+    /// `None` while an original is read from the disk.
+    fn decide(
+        &self,
+        cx: &mut Context,
+        batch: &NewBatch,
+        shown: Shown,
+    ) -> Result<Option<SequenceCheck>, Refusal> {
+        use SequenceCheck::{Duplicate, Next, OutOfOrder, Reused, Unknowable};
+        let (log, header) = (cx.log(self.id), batch.header());
+        let check = match shown {
+            Shown::Replacement => log.check_replacement(header),
+            _ => log.check_batch(header),
         };
+        let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
+        let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
+        if header.is_transactional() && began.is_none() && log.has_used(sequence) {
+            return Ok(Some(if shown == Shown::Redone { Next } else { Reused }));
+        }
+        match check {
+            Duplicate { .. } => {}
+            OutOfOrder if shown == Shown::First => return Ok(Some(Next)),
+            check => return Ok(Some(check)),
+        }
+        let originals = Vec::from_iter(log.originals(sequence).filter(|it| began <= Some(it.base_offset)));
         // It must not be stored behind a batch that its producer numbered later.
-        let log = cx.log(self.id);
-        let is_last =
-            log.originals(sequence).next().map(|it| it.end_offset) == log.end_of_producer(sequence.producer);
-        let check = if check == SequenceCheck::Next && !is_last { SequenceCheck::OutOfOrder } else { check };
-        self.take(cx, batch, check, waiter)
+        let is_last = originals.first().map(|it| it.end_offset) == log.end_of_producer(sequence.producer);
+        Ok(Some(match self.judge(cx, batch, &originals)? {
+            Verdict::Loading => return Ok(None),
+            Verdict::Retry(original) => original.into(),
+            Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
+            Verdict::OtherRecords if header.is_transactional() => Reused,
+            _ if is_last => Next,
+            _ => OutOfOrder,
+        }))
     }
 
     /// A read of this log has ended.
     pub fn reexamine(&mut self, cx: &mut Context) {
-        for Doubted { batch, if_unknowable, waiter, since } in mem::take(&mut self.writes.doubted) {
-            let (check, before) = (cx.log(self.id).check_batch(batch.header()), self.writes.doubted.len());
-            let taken =
-                cx.may_take(batch.len()).and_then(|()| self.examine(cx, batch, check, if_unknowable, waiter));
+        for Doubted { batch, shown, waiter, since } in mem::take(&mut self.writes.doubted) {
+            let before = self.writes.doubted.len();
+            let taken = cx.may_take(batch.len()).and_then(|()| self.append(cx, batch, shown, waiter));
             if let Err(refusal) = taken {
                 cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
             }
@@ -72,23 +107,22 @@ impl Leader {
         }
     }
 
-    fn judge(&self, cx: &mut Context, batch: &NewBatch, sequence: Sequence) -> Result<Verdict, Refusal> {
-        if let Some(original) = cx.log(self.id).originals(sequence).find(|it| has_checksum_of(batch, it)) {
+    fn judge(&self, cx: &mut Context, batch: &NewBatch, originals: &[Original]) -> Result<Verdict, Refusal> {
+        if let Some(&original) = originals.iter().find(|it| has_checksum_of(batch, it)) {
             return Ok(Verdict::Retry(original));
         }
         let mut verdict = Verdict::OtherRecords;
-        for original in Vec::from_iter(cx.log(self.id).originals(sequence)) {
+        for &original in originals {
             let found = match cx.store.read(self.id, original.base_offset, original.end_offset, 0) {
                 Lookup::Loading => return Ok(Verdict::Loading),
                 Lookup::Found(found) => found,
                 Lookup::Damaged => Vec::new(),
             };
-            let stored = found.first().filter(|stored| stored.header().sequence() == Some(sequence));
-            match stored.map(|stored| is_same(cx, batch, stored)).transpose()?.flatten() {
-                Some(false) => {}
-                None if original.checksum.is_some() => verdict = Verdict::Unknowable,
-                // With no checksum to differ from, nothing speaks against its sequence.
-                Some(true) | None => return Ok(Verdict::Retry(original)),
+            let stored = found.first().filter(|it| it.header().sequence() == batch.header().sequence());
+            match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
+                Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
+                Some(Likeness::OtherHeaders) | None => verdict = Verdict::Unknowable,
+                Some(Likeness::Other) => {}
             }
         }
         Ok(verdict)
@@ -110,15 +144,16 @@ fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.
-fn is_same(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<bool>, Refusal> {
+fn compare(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<Likeness>, Refusal> {
     if has_same_bytes(batch, stored) {
-        return Ok(Some(true));
+        return Ok(Some(Likeness::Same));
     }
     if !cx.comparisons.debt(cx.now.at).is_zero() {
         return Err(Refusal::Overdue);
     }
     let mut bytes = batch.len() + stored.len();
-    let agree = has_same_records(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
+    let found = likeness(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
     cx.comparisons.take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
-    Ok(agree.filter(|&agree| !agree || stored.header().record_count() == batch.header().record_count()))
+    let is_whole = stored.header().record_count() == batch.header().record_count();
+    Ok(found.filter(|&it| it == Likeness::Other || is_whole))
 }

@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{Moment, NewBatch, Offset};
-use shoal_storage::SequenceCheck;
 
 use super::write_stall::WriteStall;
 use crate::context::Context;
-use crate::notice::{Notice, Refusal, Waiter, Written};
+use crate::notice::{Notice, Refusal, Shown, Waiter, Written};
 
 #[derive(Default)]
 pub struct Writes {
@@ -36,7 +35,7 @@ struct Waiting {
 /// A batch that waits for its original to come from the disk.
 pub struct Doubted {
     pub batch: NewBatch,
-    pub if_unknowable: SequenceCheck,
+    pub shown: Shown,
     pub waiter: Waiter,
     pub since: Moment,
 }

@@ -7,7 +7,7 @@ use shoal_storage::Log;
 use super::Replicas;
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::notice::{Notice, Refusal, Waiter};
+use crate::notice::{Notice, Refusal, Shown, Waiter};
 use crate::role::Role;
 
 pub struct Leading<'a> {
@@ -42,32 +42,21 @@ impl Replicas {
         batch: NewBatch,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        let (leader, cx) = self.leader_for(now, id, &batch)?;
-        leader.append(cx, batch, waiter)
+        self.append_shown(now, id, batch, Shown::None, waiter)
     }
 
-    /// As [`Self::append`], for a producer that the log does not know, and that may begin with any sequence.
-    pub fn append_first(
+    /// As [`Self::append`], for a batch of which more is known than it says.
+    pub fn append_shown(
         &mut self,
         now: Now,
         id: PartitionId,
         batch: NewBatch,
+        shown: Shown,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        let (leader, cx) = self.leader_for(now, id, &batch)?;
-        leader.append_first(cx, batch, waiter)
-    }
-
-    /// As [`Self::append`], for a producer that was told [`Refusal::EvictedProducer`] of the batch that this replaces.
-    pub fn append_replacement(
-        &mut self,
-        now: Now,
-        id: PartitionId,
-        batch: NewBatch,
-        waiter: Waiter,
-    ) -> Result<(), Refusal> {
-        let (leader, cx) = self.leader_for(now, id, &batch)?;
-        leader.append_replacement(cx, batch, waiter)
+        let (leader, cx) = self.leader(now, id)?;
+        cx.may_take(batch.len())?;
+        leader.append(cx, batch, shown, waiter)
     }
 
     /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
@@ -99,17 +88,6 @@ impl Replicas {
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
         leader.append_copies(cx, log_end, batches, waiter)
-    }
-
-    fn leader_for(
-        &mut self,
-        now: Now,
-        id: PartitionId,
-        batch: &NewBatch,
-    ) -> Result<(&mut Leader, &mut Context), Refusal> {
-        let (leader, cx) = self.leader(now, id)?;
-        cx.may_take(batch.len())?;
-        Ok((leader, cx))
     }
 
     pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {

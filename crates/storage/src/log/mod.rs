@@ -243,6 +243,11 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
+    /// Whether its producer has written this far in this epoch.
+    pub fn has_used(&self, sequence: Sequence) -> bool {
+        self.state.producers.has_used(sequence)
+    }
+
     /// The batches that had this sequence and may be sent again, newest first.
     pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         self.state.producers.originals(sequence)

@@ -37,6 +37,8 @@ pub enum SequenceCheck {
         max_timestamp: i64,
     },
     OutOfOrder,
+    /// The batch is transactional and no retry, though its sequence was used. Only a leader finds that out.
+    Reused,
     StaleEpoch,
     /// The producer has a transaction open, and the batch is not of it.
     OutsideTransaction,
@@ -369,6 +371,15 @@ impl Producers {
             return SequenceCheck::Next;
         }
         self.originals(sequence).next().map_or(SequenceCheck::OutOfOrder, SequenceCheck::from)
+    }
+
+    /// Whether its producer has written this far in this epoch. Sequences wrap, so half of them count as used.
+    pub fn has_used(&self, sequence: Sequence) -> bool {
+        let newest = self.known.get(sequence.producer).and_then(|producer| producer.sent.last());
+        newest.is_some_and(|newest| {
+            let behind = newest.next_sequence().wrapping_sub(sequence.first) & i32::MAX;
+            newest.epoch == sequence.epoch && (1..1 << 30).contains(&behind)
+        })
     }
 
     /// The batches that had this sequence, newest first.

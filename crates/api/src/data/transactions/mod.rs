@@ -1,6 +1,7 @@
 //! A partition's side of transactions: what its leader asks their coordinators, and what it does on their word.
 //!
 //! - `permits`: a transaction's first batch waits until the coordinator knows that a marker must follow it here.
+//! - `writers`: no batch is taken over a connection that its producer has left.
 //! - `markers`: each is appended once, however often it comes.
 //! - `overdue`: a transaction that stays open is asked about, so none holds up readers for good.
 
@@ -8,6 +9,7 @@ mod markers;
 mod overdue;
 mod permits;
 mod room;
+mod writers;
 
 use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
 use shoal_metadata::{Image, Topic};
@@ -15,12 +17,14 @@ use shoal_replication::Replicas;
 
 pub(crate) use self::markers::Markers;
 use self::overdue::Overdue;
-pub(super) use self::permits::Permits;
+use self::permits::Permits;
+use self::writers::Writers;
 use crate::Api;
 
 pub(crate) struct Participant {
     pub permits: Permits,
     pub markers: Markers,
+    pub writers: Writers,
     overdue: Overdue,
 }
 
@@ -31,6 +35,7 @@ impl Participant {
         Self {
             permits: Permits::new(first_serial),
             markers: Markers::default(),
+            writers: Writers::default(),
             overdue: Overdue::new(first_serial | 1 << 63),
         }
     }
