@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Mirror, Topic};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
@@ -18,8 +18,8 @@ use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
-    Ticket, Transaction,
+    Answer, Caller, Committed, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender,
+    Summary, Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -76,7 +76,8 @@ impl Group {
     ) -> Option<Doubt> {
         match question {
             Question::Commit(caller, positions) => {
-                let doubt = self.offsets.doubt_commit(sender, positions, absent)?;
+                let doubts = self.offsets.doubt_commit(sender, positions, absent).into_iter();
+                let doubt = doubts.chain(self.pending.doubt_commit(sender, positions)).reduce(Doubt::and)?;
                 match caller.epoch {
                     Some(_) => (!self.offsets.has_left(sender, positions)).then_some(doubt),
                     None => (!self.has_members()).then_some(doubt),
@@ -84,11 +85,16 @@ impl Group {
             }
             Question::DeleteOffsets(partitions) => {
                 let (_, doomed) = self.used_and_unused(image, partitions)?;
-                self.offsets.doubt_deletion(sender, Some(&doomed))
+                self.doubt_deletion(sender, Some(&doomed))
             }
-            Question::Delete if !self.has_members() => self.offsets.doubt_deletion(sender, None),
+            Question::Delete if !self.has_members() => self.doubt_deletion(sender, None),
             _ => None,
         }
+    }
+
+    fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+        let doubts = self.offsets.doubt_deletion(sender, doomed).into_iter();
+        doubts.chain(self.pending.doubt_deletion(sender, doomed)).reduce(Doubt::and)
     }
 
     pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, sender: Sender, question: Question) {
@@ -119,6 +125,14 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
+            // Members of other topics must not keep a group from its place in this one. Its own commits stand.
+            Question::Commit(_, mut positions) if are_copied(cx.world.image, &positions) => {
+                let present = self.offsets.read(Some(&positions.keys().copied().collect()));
+                positions.retain(|id, _| {
+                    present.get(id).is_none_or(|it| it.leader_epoch == Mirror::COPIED_COMMIT)
+                });
+                self.offsets.commit(cx, sender, false, positions).map(|_| Answer::Done)
+            }
             Question::Commit(caller, positions) => {
                 let partitions = positions.keys().copied().collect();
                 self.check_committer(cx, &caller, &partitions)?;
@@ -126,8 +140,9 @@ impl Group {
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
                 }
+                let decided = self.offsets.decided_by(sender, &positions);
                 self.offsets.commit(cx, sender, is_member, positions)?;
-                self.pending.drop_partitions(cx, &partitions);
+                self.pending.drop_earlier(cx, sender, &decided);
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
@@ -191,7 +206,9 @@ impl Group {
         };
         let mut is_any_spared = false;
         self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
-            let seems_expired = has_expired(committed, time);
+            // Its group may be running at the source.
+            let is_mirrored = image.topic(id.topic).is_some_and(Topic::is_mirrored);
+            let seems_expired = !is_mirrored && has_expired(committed, time);
             let is_expired = seems_expired && confirmed_time.is_some_and(|time| has_expired(committed, time));
             is_any_spared |= seems_expired && !is_expired;
             is_expired || image.topic(id.topic).is_none()
@@ -248,7 +265,7 @@ impl Group {
             Key::Pending(transaction, id) => {
                 let entry: Option<PendingOffset> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
-                self.pending.set(transaction, id, entry);
+                self.pending.restore(transaction, id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
@@ -365,6 +382,15 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
+}
+
+/// Whether a mirror or a restore has sent them.
+fn are_copied(image: &Image, positions: &Committed) -> bool {
+    !positions.is_empty()
+        && positions.iter().all(|(id, position)| {
+            position.leader_epoch == Mirror::COPIED_COMMIT
+                && image.topic(id.topic).is_some_and(|it| it.mirror.is_some())
+        })
 }
 
 #[cfg(test)]
