@@ -1,20 +1,16 @@
 # evicted-transactional-id-is-refused-at-every-start
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** After a flood of producers has evicted it, a transactional id can be refused at every start for two days.
-
-**Met:** in overload.
-
-**Test:** `evicted-transactional-id-is-refused-at-every-start`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `evicted-transactional-id-is-refused-at-every-start`: A job starts, writes one record in a transaction, and ends. Another application, in its 300th transaction, writes one there too. Then a flood of short-lived producers evicts both. The job may be refused once, but a later run must get through. On 0.3.0 it says: "8 runs of the job in a row fail with java.util.concurrent.ExecutionException: org.apache.kafka.common.errors.UnknownServerException: This batch may or may not have bee"
+**How it showed.** After a flood of producers, eight runs in a row of a job with a transactional id failed with UNKNOWN_SERVER_ERROR.
 
-**Cause.** `Evicted::may_hold_sequence` (`storage/src/log/evicted.rs`) compares with the highest epoch of all evicted producers, and the implicit flow takes epochs up to 32,766.
-A transactional id keeps its producer id through a restart. The way out, `GivenUp` (`api/src/data/given_up.rs`), ends with the connection.
+**The cause.** The id keeps its producer id, and a log compares an evicted producer's epoch with the highest of all that it has evicted.
 
-**Fix.** A first batch that gets a permit, while its producer has nothing open in the log, cannot be a retry in the implicit flow. Take it. In the explicit flow the permit could say that the epoch is new.
+**The fix.** A log's open transactions and last markers are not evicted with the sequences. A transaction's first batch is [taken](../batch-table.md) if no earlier transaction can have written in its epoch.
+That is always so in the implicit flow. In the explicit flow the producer's last marker shows it, or the leader has seen the epoch begin. Where neither does, the refused run leaves both for the next.
 
-No fix has been tried.
+**The tests.** The case of this name, and `an_evicted_producer_can_begin_a_new_epoch_but_not_repeat_an_old_one`.
+
+**The cost.** None.

@@ -1,23 +1,16 @@
 # librdkafkas-aborted-write-joins-the-next-transaction
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A delayed write that librdkafka has aborted can be committed with its next transaction.
-
-**Met:** in one fault.
-
-**Test:** `librdkafkas-aborted-write-joins-the-next-transaction`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `librdkafkas-aborted-write-joins-the-next-transaction`: X2. A producer of librdkafka cannot reach the leader for 5 s, so it aborts. The next transaction writes another record, and then TCP delivers the first one. The guide says that this client is safe from that, since it takes a new epoch. On 0.3.0 it says: "a committed reader gets ['first', 'second', 'aborted']"
+**How it showed.** A producer could not reach a leader for 5 s, and aborted. TCP delivered that write during the next transaction, and a committed reader got it.
 
-**Cause.** The late batch has the sequence of the producer's last, and other records. `examine` gives `Verdict::OtherRecords`, and stores it.
-That is the fix of `other-contents-pass-for-a-retry`. `Permits::admit` (`api/src/data/transactions/permits.rs`) lets it in, since a transaction of that epoch is open.
+**The cause.** The late batch had the sequence of the producer's last, and other records. The fix of [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md) stored such a batch.
 
-**Fix.** Give Produce the rule about connections: once a producer has written over a newer one, refuse its transactional batches on an older one.
-At the least, store other records under a used sequence only if they come over a connection that is no older than the original's.
+**The fix.** By [the table of batches](../batch-table.md), an open transaction takes no other records under a used sequence. And a leader closes a connection that brings a write of the explicit flow after its producer has written over a newer one.
+If the late batch comes first, the producer's own is refused, and both are aborted.
 
-**Also, not tried.** A late batch of a producer without transactions, which has used its sequence again, takes the same path.
+**The tests.** `markers/reuse.rs` among the API's tests, the seeds, and the case of this name, which now also demands that the next transaction commits.
 
-No fix has been tried.
+**The cost.** One reconnection, if a leadership comes back to a running broker amid a transaction of the explicit flow.

@@ -1,24 +1,17 @@
 # librdkafkas-redone-transaction-is-lost
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** Work that librdkafka or KafkaJS redoes after an abort can be confirmed and never read.
-
-**Met:** in one fault.
-
-**Test:** `librdkafkas-redone-transaction-is-lost`, `work-redone-after-an-abort-is-lost`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `librdkafkas-redone-transaction-is-lost`: X1. The leader's answers do not reach a producer of librdkafka for 5 s. Its flush times out, so it aborts, and writes the same record in the next transaction. If that commit is confirmed, the record must be there. The control aborts too. On 0.3.0 it says: "the invoice's commit is confirmed, but a committed reader gets only ['first']"
-- `work-redone-after-an-abort-is-lost`: X1. KafkaJS sends five invoices and a scan in a transaction. The scan is too large, so it aborts, and sends the invoices alone in the next transaction. If that commit is confirmed, the invoices must be there. In the control the scan is small. On 0.3.0 it says: "the producer says ['aborted after MESSAGE_TOO_LARGE', 'committed'], but a committed reader gets 0 of 5 invoices"
+**How it showed.** A batch was stored, its client did not learn that, and the application aborted and wrote the same records again. The write and the commit were confirmed, and no committed reader got them.
+Stock librdkafka lost 7 of 99,736 commits to `kill -9`. KafkaJS needed only a record that was too large, for another partition of the request.
 
-**Cause.** `Leader::examine` and `judge` (`replication/src/leader/retries.rs`) call the batch a retry, since its sequence and records are the same.
-They do not ask whether the original lies before the producer's last marker. The answer gives the offset of the aborted original.
+**The cause.** Both clients keep their epoch through such an abort, and use the sequence again. The leader called the batch a retry without asking whether a marker lay behind its original.
 
-**Fix.** A transactional batch is never a retry of an original that was aborted. Refuse it with an error on which clients abort and take a new epoch.
-To store it is right for these two clients, but a late copy of the aborted batch looks the same.
+**The fix.** By [the table of batches](../batch-table.md), a transactional batch is a retry only of a batch of the open transaction. Any other with a used sequence gets UNKNOWN_PRODUCER_ID, on which librdkafka aborts and takes a new epoch.
+KafkaJS never takes one. So a sequence is free again on the connection over which its request failed for good, once the producer has aborted.
 
-**Also.** `SequenceCheck::Duplicate` in `storage/src/log/producers.rs` knows nothing of markers.
+**The tests.** `markers/reuse.rs` among the API's tests, and the seeds, whose producers now wind their sequences back. The case of this name and `work-redone-after-an-abort-is-lost` accepted a commit that fails. They now demand that the work lands once.
 
-No fix has been tried.
+**The cost.** Librdkafka's application must abort and redo once more. So must one of KafkaJS that goes on with other records in a transaction of which a `send()` has failed.

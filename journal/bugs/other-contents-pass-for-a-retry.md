@@ -20,7 +20,7 @@ out of order. If the original is gone, the batch gets the error of an evicted pr
 **The cost.** A write that is no retry copies four more bytes. A first draft grew each remembered batch from 32 to 36 bytes, and failed the test of the freight network's budget. Its timestamp now takes 44 bits and its place four, so it is 32 again.
 On disk the checksum is the upper half of a number of variable length, so older checkpoints read unchanged. Comparing is done on the data thread, and limited to 16 MiB a second. Beyond that, such a batch gets a retriable error.
 
-**The limits.** Two batches share a checksum once in four billion. A copy that has neither the checksum nor the whole original goes by the sequence, since it would otherwise refuse every true retry. KafkaJS also [loses records in another way](kafkajs-skips-records.md).
+**The limits.** Two batches share a checksum once in four billion. [The table of batches](../batch-table.md) has since narrowed this rule. KafkaJS also [loses records in another way](kafkajs-skips-records.md).
 
 **Tests.** `retries.rs` among the API's tests, and the case of this name, with a blackout and a failover. Of four acknowledged batches it found one before, and finds four now.
 

@@ -1,23 +1,15 @@
 # retry-with-another-header-is-stored-twice
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** An idempotent retry with one more header, as Sarama sends with tracing, is stored twice.
-
-**Met:** in one fault.
-
-**Test:** `retry-with-another-header-is-stored-twice`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `retry-with-another-header-is-stored-twice`: Idempotent producers of Sarama 1.45.2 have an interceptor that adds a header, and their leader is killed four times. Each acknowledged record must be there, and none twice. The control has no interceptor.
+**How it showed.** Sarama 1.45.2 runs its interceptors again for a retry. With one that adds a header, four killed leaders stored 10 to 13 records twice.
 
-**The cause.** `has_same_records` (`records/src/compare.rs`) compares the headers too. `Leader::examine` (`replication/src/leader/retries.rs`) turns `Verdict::OtherRecords` into `SequenceCheck::Next`.
-So the rule that mends KafkaJS's reused sequences takes this retry for a new batch. docs/compatibility.md states the rule, but P12 has no such exception.
+**The cause.** A batch with the last one's sequence and any difference in its records was taken for new.
 
-**A fix.** If keys and values agree and only headers differ, do not store the batch. Take it for a retry when its headers begin with the original's.
-Otherwise a refusal keeps both P12 and P99, and the case accepts one.
+**The fix.** If keys and values agree, the batch is [never stored again](../batch-table.md). It is a retry if it has its original's headers and only repeats their names. With other headers it gets UNKNOWN_SERVER_ERROR, since an acknowledgement would vouch for headers that no reader gets.
 
-**The same mistake:** any client whose retry differs within its records, such as an interceptor that writes a new span id.
+**The tests.** The case of this name, and `a_retry_may_repeat_its_headers_and_with_others_it_is_refused`.
 
-No fix has been tried.
+**The cost.** A retry whose interceptor replaces a header fails, although its original is stored.

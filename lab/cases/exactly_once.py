@@ -77,11 +77,12 @@ def stable_offset(broker, group, topic):
 @case
 def work_redone_after_an_abort_is_lost(cluster):
     """X1. KafkaJS sends five invoices and a scan in a transaction. The scan is too large, so it aborts, and sends the invoices
-    alone in the next transaction. If that commit is confirmed, the invoices must be there. In the control the scan is small."""
+    alone in the next transaction. That must commit, and the invoices be there once. In the control the scan is small."""
     cluster.grow(3), place(cluster, "invoices", [1, 2, 3]), place(cluster, "scans", [1, 2, 3]), time.sleep(1)
     said = node(cluster, "redo.js", 2_000_000 if FAULT else 1000).communicate(timeout=100)[0].splitlines()
     assert said, "the producer did not run"
-    if said[-1] == "committed" and not until(10, lambda: len(cluster.read("invoices")) == 5):
+    invoices = [f"invoice-{number}" for number in range(1, 6)]
+    if said[-1] != "committed" or not until(10, lambda: cluster.read("invoices") == invoices):
         return f"the producer says {said}, but a committed reader gets {len(cluster.read('invoices'))} of 5 invoices"
 
 
@@ -139,7 +140,7 @@ def commits(producer):
 @case
 def librdkafkas_redone_transaction_is_lost(cluster):
     """X1. The leader's answers do not reach a producer of librdkafka for 5 s. Its flush times out, so it aborts, and writes the
-    same record in the next transaction. If that commit is confirmed, the record must be there. The control aborts too."""
+    same record in the next transaction. That may have to be aborted too, but then the record must land once. The control aborts too."""
     biller, leader = librdkafka_apart_from_its_leader(cluster)
     chain = "add table ip answers; add chain ip answers in { type filter hook input priority 0; }"
     FAULT and sh(f"nft '{chain}; add rule ip answers in ip saddr {host(leader)} drop'")
@@ -148,7 +149,11 @@ def librdkafkas_redone_transaction_is_lost(cluster):
     biller.abort_transaction(20)
     FAULT and sh("nft delete table ip answers")
     biller.begin_transaction(), biller.produce("t", "invoice")
-    if commits(biller) and not until(10, lambda: cluster.read("t") == ["first", "invoice"]):
+    if not commits(biller):
+        biller.abort_transaction(20), biller.begin_transaction(), biller.produce("t", "invoice")
+        if not commits(biller):
+            return "the invoice is refused twice"
+    if not until(10, lambda: cluster.read("t") == ["first", "invoice"]):
         return f"the invoice's commit is confirmed, but a committed reader gets only {cluster.read('t')}"
 
 
@@ -165,9 +170,10 @@ def librdkafkas_aborted_write_joins_the_next_transaction(cluster):
     biller.begin_transaction(), biller.produce("t", "second")
     assert biller.flush(20) == 0
     FAULT and deliver_late(cluster, leader)
-    if commits(biller):
-        assert until(10, lambda: "second" in cluster.read("t"))
-    return "aborted" in cluster.read("t") and f"a committed reader gets {cluster.read('t')}"
+    if not commits(biller):
+        return "the late write has failed the next transaction"
+    assert until(10, lambda: "second" in cluster.read("t"))
+    return cluster.read("t") != ["first", "second"] and f"a committed reader gets {cluster.read('t')}"
 
 
 @case

@@ -291,9 +291,11 @@ impl Connections {
     }
 
     pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
-        let user =
-            self.open.get(&id).and_then(|it| it.logged_in_as.as_ref().or(it.origin.certificate.as_ref()));
-        user.map_or(ProducerOwner::NOBODY, |user| ProducerOwner::of_user(user))
+        let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
+        // Where ACLs hold for it, a client without a login is a user like any other.
+        let anonymous = || it.rights.as_ref().filter(|it| !it.is_unbound()).map(|_| ANONYMOUS);
+        let user = it.logged_in_as.as_deref().or(it.origin.certificate.as_deref()).or_else(anonymous);
+        user.map_or(ProducerOwner::NOBODY, ProducerOwner::of_user)
     }
 
     pub fn welcome(&mut self, id: ConnectionId, user: String, rights: Rights) {

@@ -62,7 +62,9 @@ pub enum Shown {
     First,
     /// It takes the place of one that got [`Refusal::EvictedProducer`].
     Replacement,
-    /// Its producer got [`Refusal::ReusedSequence`], and has ended that transaction since.
+    /// It begins a transaction, and no earlier one of its epoch has written here.
+    NewEpoch,
+    /// It begins a transaction. A request with its sequence failed for good, and its producer has aborted since.
     Redone,
 }
 

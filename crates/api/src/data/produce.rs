@@ -19,12 +19,11 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::copies::{Copied, admit_copy};
-use super::given_up::Cause;
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
-use super::transactions::Participant;
+use super::transactions::{Participant, Writers};
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -40,6 +39,8 @@ const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
 const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
+/// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
+const IMPLICIT_FLOW: i16 = 12;
 const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
@@ -187,15 +188,15 @@ impl Handler for Produce {
                 entry.append_copies(now, replicas, &to, waiter)
             } else {
                 entry.prepare(now, replicas, &to, connections).and_then(|batch| {
-                    let Some(producer) = batch.header().transactional_producer() else {
-                        return entry.append(now, replicas, &to, connections, batch, waiter);
+                    let (name, participant) = (self.transactional_id.as_deref(), &mut api.participant);
+                    let admitted = match batch.header().transactional_producer() {
+                        Some(it) => {
+                            entry.admit(now, replicas, &to, participant, (name, it), (waiter, batch))?
+                        }
+                        None => Some(batch),
                     };
-                    let name = self.transactional_id.as_deref();
-                    let participant = &mut api.participant;
-                    let admitted =
-                        entry.admit(now, replicas, &to, participant, (name, producer), (waiter, batch))?;
-                    admitted
-                        .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+                    let Some(batch) = admitted else { return Ok(()) };
+                    entry.append(now, replicas, &to, connections, &participant.writers, (waiter, batch))
                 })
             };
             match taken {
@@ -345,10 +346,11 @@ impl Entry {
         }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
-        let about =
-            || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
-        let key = (self.id.expect("it has been prepared"), producer);
-        if !participant.writers.admit(key, to.connection, replicas) {
+        let is_implicit = to.header.version >= IMPLICIT_FLOW;
+        let about = || if is_implicit { About::Add(name.into()) } else { About::Verify(name.into()) };
+        let key @ (id, _) = (self.id.expect("it has been prepared"), producer);
+        let is_left = |it| !participant.writers.admit(id, it, to.connection, replicas);
+        if !is_implicit && self.sequence.is_some_and(is_left) {
             return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
         }
         participant.permits.admit(now, key, about, write, replicas)
@@ -360,8 +362,8 @@ impl Entry {
         replicas: &mut Replicas,
         to: &Responder,
         connections: &mut Connections,
-        batch: NewBatch,
-        waiter: Waiter,
+        writers: &Writers,
+        (waiter, batch): (Waiter, NewBatch),
     ) -> Result<(), Failure> {
         let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
             unreachable!("it has been prepared")
@@ -370,12 +372,19 @@ impl Entry {
         if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
             return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
         }
-        let given_up = connections.given_up(to.connection);
-        let shown =
-            given_up.as_ref().map_or(Shown::None, |it| it.shown(replicas, id, sequence, first_record));
+        let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
+        let shown = match batch.header().is_transactional().then(|| replicas.log(id)).flatten().filter(begins)
+        {
+            Some(_) if to.header.version >= IMPLICIT_FLOW => Shown::NewEpoch,
+            Some(log) => writers.shown(id, sequence, to.connection, log),
+            None => Shown::None,
+        };
+        let given_up =
+            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
+        let shown = if shown == Shown::None && given_up.is_some() { Shown::Replacement } else { shown };
         // One that is turned away at once has replaced nothing yet.
         replicas.append_shown(now, id, batch, shown, waiter)?;
-        given_up.filter(|_| shown != Shown::None).into_iter().for_each(|it| it.forget(id, sequence));
+        given_up.into_iter().for_each(|it| it.forget(id, sequence));
         Ok(())
     }
 }
@@ -433,16 +442,9 @@ impl Api {
         {
             quota.refund(&mut self.connections, *bytes as usize);
         }
-        let cause = match outcome {
-            Err(Refusal::EvictedProducer) => Some(Cause::Evicted { first_record }),
-            Err(Refusal::ReusedSequence) => {
-                id.and_then(|id| replicas.log(id)).map(|log| Cause::Reused { log_end: log.end() })
-            }
-            _ => None,
-        };
-        if let Some((cause, (id, batch))) = cause.zip(id.zip(*sequence)) {
+        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
             let given_up = self.connections.given_up(waiting.to.connection);
-            given_up.into_iter().for_each(|it| it.note(id, batch, cause));
+            given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
@@ -480,8 +482,8 @@ impl Api {
     ) {
         let (key, position) = place_of(waiter);
         let Waiting { to, request, .. } = &self.produces.waiting[key];
-        if let Err(failure) =
-            request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter)
+        let (entry, writers) = (&request.entries[position], &self.participant.writers);
+        if let Err(failure) = entry.append(now, replicas, to, &mut self.connections, writers, (waiter, batch))
         {
             self.refuse_parked(now, waiter, failure, replicas);
         }
@@ -520,12 +522,17 @@ impl Api {
 
 impl Produce {
     fn answer(&self, to: Responder, now: Now, replicas: &Replicas, api: &mut Api) {
-        let refused = self.entries.iter().filter(|entry| matches!(entry.stage, Stage::Failed(_))).count();
+        let errors = || self.entries.iter().filter_map(Entry::error);
+        let refused = errors().count();
         api.meter.at(now.unix_ms).refused += refused as u64;
+        if self.transactional_id.is_some() && errors().any(|it| !it.is_retriable()) {
+            for (id, batch) in self.entries.iter().filter_map(|it| it.id.zip(it.sequence)) {
+                let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
+                replicas.log(id).into_iter().for_each(note);
+            }
+        }
         let connections = &mut api.connections;
-        let is_left =
-            |it: &Entry| matches!(&it.stage, Stage::Failed(it) if it.code == ErrorCode::NetworkException);
-        if refused > 0 && self.entries.iter().any(is_left) {
+        if errors().any(|it| it == ErrorCode::NetworkException) {
             // A client that is still there connects again, and repeats the write.
             connections.close(to, LEFT_CONNECTION);
         } else if self.acks != 0 {
@@ -562,6 +569,10 @@ impl Produce {
 }
 
 impl Entry {
+    fn error(&self) -> Option<ErrorCode> {
+        if let Stage::Failed(failure) = &self.stage { Some(failure.code) } else { None }
+    }
+
     fn write(&self, now: Now, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
         let (failure, base_offset, broker_time) = match &self.stage {
             Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),

@@ -1,5 +1,7 @@
 //! A partition's side of transactions, with the test as their coordinator.
 
+mod reuse;
+
 use shoal_base::{
     About, Batch, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS,
     TransactionMessage,
@@ -290,60 +292,4 @@ fn every_replica_describes_the_open_transaction_and_the_last_marker() {
         let told = (it.producer_epoch, it.last_sequence, it.coordinator_epoch, it.current_txn_start_offset);
         assert_eq!((it.producer_id.0, told), (ID, (1, 0, 3, 2)));
     }
-}
-
-impl Cluster {
-    /// A write of the transaction with this number, in epoch 0. `None` if it gets no answer.
-    fn write_in(
-        &mut self,
-        number: u64,
-        client: Client,
-        first: i32,
-        bytes: usize,
-    ) -> Option<Result<i64, ErrorCode>> {
-        let sequence = Sequence { producer: ID, epoch: 0, first, last: first };
-        let mut batch = batch(&[1], bytes, Codec::None, Some(sequence));
-        batch.set_transactional();
-        let request = produce(&[(0, &batch)]).with_transactional_id(Some(TransactionalId("t".into())));
-        self.send(client, 11, &request);
-        if let Some(TransactionMessage::Ask { serial, .. }) = self.said().pop() {
-            self.rule(serial, permit(number));
-        }
-        self.outcome((client, 11))
-    }
-}
-
-const REUSED: Option<Result<i64, ErrorCode>> = Some(Err(ErrorCode::UnknownProducerId));
-
-#[test]
-fn work_that_is_redone_is_no_retry_and_is_stored_once_its_producer_has_aborted_over_the_refusal() {
-    let mut cluster = cluster();
-    let client = cluster.connect(0);
-    assert_eq!(cluster.write_in(1, client, 0, 5), Some(Ok(0)));
-    cluster.mark(marker(0, 1, false));
-    assert_eq!([5, 5, 6].map(|bytes| cluster.write_in(2, client, 0, bytes)), [REUSED; 3]);
-    cluster.mark(marker(0, 2, false));
-    assert_eq!([5, 5].map(|bytes| cluster.write_in(3, client, 0, bytes)), [Some(Ok(3)); 2]);
-    cluster.mark(marker(0, 3, true));
-    assert_eq!(cluster.write_in(4, client, 0, 5), REUSED, "a late copy of what was committed");
-}
-
-#[test]
-fn an_open_transaction_takes_a_used_sequence_only_as_a_retry_of_its_own_batch() {
-    let mut cluster = cluster();
-    let client = cluster.connect(0);
-    assert_eq!(cluster.write_in(1, client, 0, 5), Some(Ok(0)));
-    cluster.mark(marker(0, 1, false));
-    let outcomes =
-        [(1, 5), (0, 5), (1, 6), (1, 5)].map(|(first, bytes)| cluster.write_in(2, client, first, bytes));
-    assert_eq!(outcomes, [Some(Ok(2)), REUSED, REUSED, Some(Ok(2))]);
-}
-
-#[test]
-fn nothing_is_taken_over_a_connection_that_the_producer_has_left() {
-    let mut cluster = cluster();
-    let [old, new] = [0, 0].map(|broker| cluster.connect(broker));
-    assert_eq!(cluster.write_in(1, new, 0, 5), Some(Ok(0)));
-    assert_eq!(cluster.write_in(1, old, 1, 6), None);
-    assert_eq!(cluster.write_in(1, new, 1, 5), Some(Ok(1)));
 }

@@ -38,6 +38,25 @@ fn other_records_are_stored_and_a_retry_is_not_however_it_is_dated_or_compressed
     }
 }
 
+/// Each header has a name and a value of one byte.
+fn with_headers(headers: &[(u8, u8)]) -> NewBatch {
+    let mut record = vec![2 * (7 + 4 * headers.len() as u8), 0, 0, 0, 1, 2, b'v', 2 * headers.len() as u8];
+    record.extend(headers.iter().flat_map(|&(name, value)| [2, name, 2, value]));
+    NewBatch::wrap(&record, 1, 1, Some(Sequence { producer: 1, epoch: 0, first: 0, last: 0 }))
+}
+
+#[test]
+fn a_retry_may_repeat_its_headers_and_with_others_it_is_refused() {
+    let mut cluster = Cluster::new(1);
+    let sent: [&[_]; 5] = [&[(b't', 1)], &[(b't', 1), (b't', 2)], &[(b't', 2)], &[(b't', 1), (b'u', 1)], &[]];
+    let refused = Err(ErrorCode::UnknownServerError.code());
+    assert_eq!(
+        sent.map(|it| write(&mut cluster, 0, &with_headers(it))),
+        [Ok(0), Ok(0), refused, refused, refused]
+    );
+    assert_eq!(cluster.write(0, &small()).base_offset, 1);
+}
+
 #[test]
 fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
     for (value, offset) in [("a", 0), ("b", 3002)] {

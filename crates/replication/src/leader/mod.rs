@@ -148,7 +148,7 @@ impl Leader {
                 cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
             }
             SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
-            SequenceCheck::Reused => cx.refuse_once_confirmed(self.id, waiter, Refusal::ReusedSequence),
+            SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }

@@ -8,9 +8,10 @@
 //! | An older epoch | | | `StaleEpoch` |
 //! | The next, or a newer epoch's first | | | New |
 //! | Further ahead | | | `OutOfOrder`, or new as a [`Shown::First`] |
+//! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`Shown::Replacement`], [`Shown::NewEpoch`] or [`Shown::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
-//! | Used, but not by one remembered batch | | | `OutOfOrder` |
-//! | Used before the last marker | Open | | `Reused` |
+//! | Used, but not by one batch since the last marker | Open | | `Reused` |
+//! | Used, but not by one remembered batch | None | | `OutOfOrder` |
 //! | Used | | The same, or with headers repeated | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
@@ -51,7 +52,12 @@ impl Leader {
         shown: Shown,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        if let Some(check) = self.decide(cx, &batch, shown)? {
+        let check = self.decide(cx, &batch, shown)?;
+        // After an error that it retries, librdkafka takes the next batch's success for this one's too.
+        if check != Some(SequenceCheck::Reused) {
+            cx.may_take(batch.len())?;
+        }
+        if let Some(check) = check {
             return self.take(cx, batch, check, waiter);
         }
         self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
@@ -74,13 +80,18 @@ impl Leader {
         };
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
-        if header.is_transactional() && began.is_none() && log.has_used(sequence) {
-            return Ok(Some(if shown == Shown::Redone { Next } else { Reused }));
-        }
-        match check {
-            Duplicate { .. } => {}
-            OutOfOrder if shown == Shown::First => return Ok(Some(Next)),
-            check => return Ok(Some(check)),
+        let is_used = header.is_transactional() && log.has_used(sequence);
+        let settled = match (check, shown) {
+            (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
+            (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
+            (Duplicate { .. }, _) => Some(Reused),
+            _ if is_used => Some(Reused),
+            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
+            (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
+            _ => Some(check),
+        };
+        if settled.is_some() {
+            return Ok(settled);
         }
         let originals = Vec::from_iter(log.originals(sequence).filter(|it| began <= Some(it.base_offset)));
         // It must not be stored behind a batch that its producer numbered later.
@@ -99,8 +110,7 @@ impl Leader {
     pub fn reexamine(&mut self, cx: &mut Context) {
         for Doubted { batch, shown, waiter, since } in mem::take(&mut self.writes.doubted) {
             let before = self.writes.doubted.len();
-            let taken = cx.may_take(batch.len()).and_then(|()| self.append(cx, batch, shown, waiter));
-            if let Err(refusal) = taken {
+            if let Err(refusal) = self.append(cx, batch, shown, waiter) {
                 cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
             }
             self.writes.doubted[before..].iter_mut().for_each(|again| again.since = since);

@@ -55,7 +55,6 @@ impl Replicas {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        cx.may_take(batch.len())?;
         leader.append(cx, batch, shown, waiter)
     }
 

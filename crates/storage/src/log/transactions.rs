@@ -124,6 +124,11 @@ impl Transactions {
         self.has_forgotten && !has_closed && self.last_number(producer) < number
     }
 
+    /// False if the marker is known to have made no batch of this log readable.
+    pub fn may_have_committed(&self, marker: &LastMarker) -> bool {
+        marker.has_closed && self.aborted.binary_search_by_key(&marker.offset, |it| it.marker).is_err()
+    }
+
     pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
         let known =
             self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));

@@ -15,7 +15,8 @@ use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
 use crate::{
-    Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, ms, secs,
+    Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, Trouble, ms,
+    secs,
 };
 
 const LONGEST_TRANSACTION: Duration = secs(20);
@@ -307,6 +308,7 @@ impl Run {
     /// Returns where the next transaction begins.
     async fn transact(&mut self, position: Position) -> Result<Position, End> {
         let (id, mut next, mut is_whole) = (self.producer.begin(), position, true);
+        let mut has_given_up = false;
         for _ in 0..self.dice.between(1, 3) {
             let partition = self.dice.pick(&self.application.outputs);
             let tombstones = if &*partition.topic == "table" { 0.2 } else { 0.0 };
@@ -319,7 +321,9 @@ impl Run {
             } else {
                 secs(6)
             };
-            is_whole = is_whole && self.producer.write(&partition, &keys).await.is_ok();
+            if is_whole && let Err(trouble) = self.producer.write(&partition, &keys).await {
+                (is_whole, has_given_up) = (false, !matches!(trouble, Trouble::Refused(_)));
+            }
             self.step().await?;
         }
         if let Some(input) = self.application.input.as_ref().filter(|_| is_whole) {
@@ -343,9 +347,9 @@ impl Run {
             }
             return self.producer.commit().await.map(|()| next).map_err(|_| End::Fenced);
         }
-        // In the older flow, only a new epoch stops a write that has failed from landing in the next transaction.
+        // In the older flow, a producer takes a new epoch after a refusal. If it has only lost patience, it uses its sequences again.
         let is_aborted = (is_whole || self.dice.chance(0.7)) && self.producer.abort().await.is_ok();
-        if !is_aborted || !is_whole && self.flow == Flow::Explicit {
+        if !is_aborted || !is_whole && !has_given_up && self.flow == Flow::Explicit {
             let id = self.producer.me().id;
             self.producer.init().await.map_err(|_| End::Fenced)?;
             // Its transactional id may have expired. It then begins anew, as any other run would.

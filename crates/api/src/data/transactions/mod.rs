@@ -18,7 +18,7 @@ use shoal_replication::Replicas;
 pub(crate) use self::markers::Markers;
 use self::overdue::Overdue;
 use self::permits::Permits;
-use self::writers::Writers;
+pub(super) use self::writers::Writers;
 use crate::Api;
 
 pub(crate) struct Participant {

@@ -200,7 +200,12 @@ impl TransactionalProducer {
                     debug!("{} writing to {partition}: {failure:?}", self.name);
                     self.routes.get_mut(partition).into_iter().for_each(|route| route.failed(None));
                     match failure {
-                        None => return Err(Lost::TimedOut.into()),
+                        None => {
+                            // As librdkafka does with what an abort takes from its queue.
+                            *self.sequences.entry(partition.clone()).or_default() -=
+                                unacknowledged.len() as i32;
+                            return Err(Lost::TimedOut.into());
+                        }
                         Some(Err(Trouble::Refused(error))) if !error.is_retriable() => {
                             return Err(Trouble::Refused(error));
                         }

@@ -1,0 +1,116 @@
+//! Producers that keep their epoch through an abort, and use its sequences again.
+
+use shoal_metadata::Settings;
+
+use super::*;
+
+type Outcome = Option<Result<i64, ErrorCode>>;
+
+const REUSED: Outcome = Some(Err(ErrorCode::UnknownProducerId));
+
+impl Cluster {
+    /// A write of the transaction with this number, in epoch 0. `None` if it gets no answer.
+    fn write_in(&mut self, number: u64, client: Client, first: i32, bytes: usize) -> Outcome {
+        let sequence = Sequence { producer: ID, epoch: 0, first, last: first };
+        let mut batch = batch(&[1], bytes, Codec::None, Some(sequence));
+        batch.set_transactional();
+        self.send_in(number, (client, 11), produce(&[(0, &batch)]))
+    }
+
+    fn send_in(&mut self, number: u64, (client, version): (Client, i16), request: ProduceRequest) -> Outcome {
+        self.send(client, version, &request.with_transactional_id(Some(TransactionalId("t".into()))));
+        if let Some(TransactionMessage::Ask { serial, .. }) = self.said().pop() {
+            self.rule(serial, permit(number));
+        }
+        self.outcome((client, version))
+    }
+}
+
+/// The producer's first transaction has written one record, and is aborted.
+fn after_an_abort() -> (Cluster, Client) {
+    let mut cluster = cluster();
+    let client = cluster.connect(0);
+    assert_eq!(cluster.write_in(1, client, 0, 5), Some(Ok(0)));
+    cluster.mark(marker(0, 1, false));
+    (cluster, client)
+}
+
+#[test]
+fn work_that_is_redone_is_no_retry_and_is_stored_once_its_producer_has_aborted_over_the_refusal() {
+    let (mut cluster, client) = after_an_abort();
+    assert_eq!([5, 5, 6].map(|bytes| cluster.write_in(2, client, 0, bytes)), [REUSED; 3]);
+    cluster.mark(marker(0, 2, false));
+    assert_eq!([5, 5].map(|bytes| cluster.write_in(3, client, 0, bytes)), [Some(Ok(3)); 2]);
+    cluster.mark(marker(0, 3, true));
+    assert_eq!(cluster.write_in(4, client, 0, 5), REUSED, "a late copy of what was committed");
+}
+
+#[test]
+fn a_refusal_frees_only_its_own_sequence_and_only_on_its_own_connection() {
+    let (mut cluster, client) = after_an_abort();
+    assert_eq!(cluster.write_in(2, client, 1, 5), Some(Ok(2)));
+    let newer = cluster.connect(0);
+    for (number, client, first) in [(3, client, 0), (4, client, 1), (5, newer, 1)] {
+        cluster.mark(marker(0, number - 1, false));
+        assert_eq!(cluster.write_in(number, client, first, 5), REUSED);
+    }
+}
+
+#[test]
+fn a_batch_whose_request_failed_for_another_partition_may_be_redone_at_once() {
+    let mut cluster = cluster();
+    let (client, batch) = (cluster.connect(0), transactional(0, 0));
+    let mut control = transactional(0, 0);
+    control.set_control();
+    assert_eq!(cluster.send_in(1, (client, 7), produce(&[(0, &batch), (0, &control)])), Some(Ok(0)));
+    cluster.mark(marker(0, 1, false));
+    assert_eq!(cluster.write_in(2, client, 0, 5), Some(Ok(2)));
+}
+
+#[test]
+fn an_open_transaction_takes_a_used_sequence_only_as_a_retry_of_its_own_batch() {
+    let (mut cluster, client) = after_an_abort();
+    let outcomes =
+        [(1, 5), (0, 5), (1, 6), (1, 5)].map(|(first, bytes)| cluster.write_in(2, client, first, bytes));
+    assert_eq!(outcomes, [Some(Ok(2)), REUSED, REUSED, Some(Ok(2))]);
+}
+
+#[test]
+fn nothing_is_taken_over_a_connection_that_the_producer_has_left() {
+    let (mut cluster, old) = after_an_abort();
+    let new = cluster.connect(0);
+    assert_eq!(cluster.write_in(2, new, 1, 5), Some(Ok(2)));
+    assert_eq!((cluster.write_in(2, old, 2, 6), cluster.has_closed(old)), (None, true));
+    assert_eq!(cluster.write_in(2, new, 2, 5), Some(Ok(3)));
+}
+
+#[test]
+fn nor_over_one_that_it_may_have_left_while_another_broker_led() {
+    let (mut cluster, old) = after_an_abort();
+    cluster.elect(0, 1);
+    cluster.wait(200);
+    let elsewhere = cluster.connect(1);
+    assert_eq!(cluster.write_in(2, elsewhere, 1, 5), Some(Ok(2)));
+    cluster.elect(0, 0);
+    cluster.wait(200);
+    assert_eq!((cluster.write_in(2, old, 2, 6), cluster.has_closed(old)), (None, true));
+    let new = cluster.connect(0);
+    assert_eq!(cluster.write_in(2, new, 2, 5), Some(Ok(3)));
+}
+
+#[test]
+fn an_evicted_producer_can_begin_a_new_epoch_but_not_repeat_an_old_one() {
+    for (version, epoch, is_taken) in [(11, 0, false), (11, 1, true), (12, 1, true)] {
+        let (mut cluster, client) = after_an_abort();
+        let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();
+        cluster.commit([Record::SettingsChanged(Box::new(settings))]);
+        for producer in 100..300 {
+            cluster.write(
+                0,
+                &batch(&[9], 5, Codec::None, Some(Sequence { producer, epoch: 300, first: 0, last: 0 })),
+            );
+        }
+        let outcome = cluster.send_in(2, (client, version), produce(&[(0, &transactional(epoch, 0))]));
+        assert_eq!(outcome.unwrap().err(), (!is_taken).then_some(ErrorCode::UnknownServerError));
+    }
+}
