@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (354)
+## Fixed (370)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -20,8 +20,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
   [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
-  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
@@ -33,13 +33,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
-  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
-  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
-  [producer-id-after-take-over](producer-id-after-take-over.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](read-errors-for-a-moment.md), [recreated-topic](recreated-topic.md),
-  [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
+  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
+  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
+  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
+  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md), [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
   [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
@@ -66,9 +66,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
   [follow-new-partition](follow-new-partition.md), [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md),
   [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
-  [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md),
-  [json-mangles-bytes](json-mangles-bytes.md), [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
+  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
+  [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
+  [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
+  [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [long-key-refused](long-key-refused.md), [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md),
@@ -90,12 +91,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
   [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
-  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
-  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
-  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
-  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [follow-after-grow](follow-after-grow.md),
-  [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
+  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
+  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
+  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
+  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
+  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
+  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
@@ -108,19 +111,27 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [reset-handshake](reset-handshake.md), [retention-starves-compaction](retention-starves-compaction.md),
-  [routers-address](routers-address.md), [skip-never-fills](skip-never-fills.md), [slow-consumer-starves](slow-consumer-starves.md),
-  [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
-  [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
-  [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
-  [unvouched-leader-stays](unvouched-leader-stays.md).
-- **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md), [costly-chain](costly-chain.md),
-  [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md), [deleted-onlooker](deleted-onlooker.md),
-  [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),
-  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
-  [nobody-demotes](nobody-demotes.md), [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md), [pinned-answers](pinned-answers.md),
-  [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md),
-  [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md).
+  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
+  [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
+  [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
+  [sync-while-loading](sync-while-loading.md), [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md),
+  [unheard-partition-stays-taken](unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md),
+  [unreadable-unused-block](unreadable-unused-block.md), [unvouched-leader-stays](unvouched-leader-stays.md),
+  [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md).
+- **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
+  [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
+  [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
+  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
+  [deleted-user-stays-in](deleted-user-stays-in.md),
+  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md), [free-answers](free-answers.md),
+  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
+  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md), [nobody-demotes](nobody-demotes.md),
+  [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
+  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
+  [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
+  [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [blind-witness](blind-witness.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
@@ -165,8 +176,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (16)
+## Partly fixed (17)
 
+- **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
@@ -176,9 +188,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (3)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -187,14 +200,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (123)
+## There was no time for these (108)
 
 - **Lost data:** [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
-  [drill-deletes-production-objects](drill-deletes-production-objects.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
   [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
@@ -202,7 +214,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
@@ -219,7 +231,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
-  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md),
@@ -240,9 +251,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-survivors-take-over](two-survivors-take-over.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
-  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
@@ -251,17 +262,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md).
-- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md),
-  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
-  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
-  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
-  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
-  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
-  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md),
-  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
+  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
+  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
 - **Other broken promises:** [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
   [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
@@ -272,16 +277,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-skips-objects](erasure-skips-objects.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
-  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
-  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md),
+  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
   [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## No test shows these yet (29)
+## No test shows these yet (30)
 
 - **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
@@ -293,8 +297,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
   [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
-  [flood-sidelines-a-broker](flood-sidelines-a-broker.md), [old-password-after-a-crash](old-password-after-a-crash.md),
-  [seal-can-be-forged](seal-can-be-forged.md).
+  [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
+  [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),
