@@ -1,19 +1,15 @@
 # committed-transaction-is-called-fenced-after-a-failover
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** After a failover, the retry of a commit that took effect can be told that it is fenced.
-
-**Met:** in one fault.
-
-**Test:** `committed-transaction-is-called-fenced-after-a-failover`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `committed-transaction-is-called-fenced-after-a-failover`: X7. A commit of the implicit flow takes effect, and its coordinator is killed. A new producer of that id starts, and begins nothing. The first producer's retry of its commit must succeed, as it does without the kill. On 0.3.0 it says: "the invoice is committed, but the retry of its commit gets error 90"
+**How it showed.** In `committed-transaction-is-called-fenced-after-a-failover` a commit takes effect, its coordinator is killed, and a new producer of that id starts. The retry of the commit got PRODUCER_FENCED, which clients take for an abort.
 
-**Cause.** The abort of 9 replaces `last_end` in `State::decide`.
+**The cause.** An id remembered only its last end. A new coordinator aborts whatever may have begun without a write, and that replaced it. So did any transaction of a later producer.
 
-**Fix.** Keep the last commit beside `last_end`.
+**The fix.** When a producer is replaced, the id's record keeps its last commit. It does not if another transaction of the same epoch may be open, since the commit of that must fail.
 
-No fix has been tried.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/failovers.rs`.
+
+**The cost.** The record has a new last field, so this takes cluster version 11. It keeps the commits of eight producers, and goes when the id expires.

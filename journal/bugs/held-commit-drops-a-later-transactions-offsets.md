@@ -1,23 +1,15 @@
 # held-commit-drops-a-later-transactions-offsets
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A plain commit that the broker holds back can erase the offsets of a later transaction, whose input is then processed twice.
-
-**Met:** in one fault.
-
-**Test:** `held-commit-drops-a-later-transactions-offsets`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** a second independent check of 0.3.0.
 
-**Promise:** X3 (also N48). **Kind:** a committed transaction's offsets are lost, so a successor would redo its input.
+**How it showed.** In `held-commit-drops-a-later-transactions-offsets`, with no fault, librdkafka commits offset n asynchronously, and 15 ms later n + 1 in a transaction. The group had n, in 3 of 3 rounds.
 
-**What it takes:** plain use, no fault. A stock librdkafka member commits offset n asynchronously. 15 ms later it commits n + 1 in a transaction, which is confirmed. The group has n. The case checks the offsets; it does not read the output.
+**The cause.** The plain commit waited for its probe, and the transaction's offsets passed it. Once decided, it erased all pending offsets of its partitions.
 
-**Cause (by reading):** the plain commit waits in `Fenced` for the broker's probe. TxnOffsetCommit passes it, since `committed_by` (`groups/src/fenced.rs`) and `Group::doubt` know only plain commits. The plain commit is then decided, and `pending.drop_partitions` (`group.rs`) erases pending offsets that arrived after it.
+**The fix.** It erases only those that arrived before it (`Pending::drop_earlier`). That came with [the fences of pending offsets](late-offsets-undo-later-ones-of-their-transaction.md).
 
-That last step is the one in the known `late-plain-commit-drops-a-transactions-offsets`. But here no request is late or given up, so a gate against late requests would not mend it.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`, in which the marker comes before and after the plain commit is decided.
 
-**Repeats:** 3 of 3 rounds, in one run. There was no time for a second run.
-
-**Control:** 0.7 s in place of 15 ms. It held (one run).
+**The cost.** None.

@@ -9,8 +9,8 @@ In `late-plain-commit-drops-a-transactions-offsets` it was a plain commit, and d
 
 **The cause.** The implicit flow skipped the rule about connections, though an epoch does not order the requests of one transaction. And pending offsets had no fence.
 
-**The fix.** Both flows have that rule. Pending offsets fence plain commits and deletions. A commit leaves them alone if it was overtaken, or was repeated over a newer connection.
+**The fix.** Both flows have that rule. Pending offsets fence plain commits and deletions. A commit leaves those alone that have overtaken it.
 
 **The tests.** Both cases, and `crates/api/tests/api/transaction_coordinator/late.rs`.
 
-**The cost.** A plain commit that meets pending offsets may wait 500 ms for its client.
+**The cost.** A plain commit that goes back behind pending offsets may wait 500 ms for its client.

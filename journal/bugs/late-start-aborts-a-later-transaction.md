@@ -8,7 +8,8 @@
 
 **The cause.** Nothing looked at that request's connection.
 
-**The fix.** Its client is probed if a producer has started over a newer connection, or the coordinator is newer than the connection.
+**The fix.** Its client is probed if a producer has started since the connection was opened, or the coordinator is newer than the connection.
+The first form compared the ages of the two connections. It missed a producer that had started over an older one, and it counted a start that was refused.
 
 **The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
 

@@ -1,19 +1,15 @@
 # new-producer-waits-for-a-partition-with-nothing-open
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** After a failover, a new transactional producer waits for a leaderless partition in which nothing is open.
-
-**Met:** in one fault.
-
-**Test:** `new-producer-waits-for-a-partition-with-nothing-open`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `new-producer-waits-for-a-partition-with-nothing-open`: X4. A Java producer once wrote to a topic with one copy, and then only to another topic. All its transactions have ended everywhere. The broker that has that copy, and is its coordinator, is killed. A new producer of that id must start. On 0.3.0 it says: "it cannot start (org.apache.kafka.common.errors.TimeoutException: Timeout expired after 30000ms while awaiting InitPr), and the id is `biller PrepareAbort - 60.0 s lone`"
+**How it showed.** In `new-producer-waits-for-a-partition-with-nothing-open` a producer could not start after a failover. A partition that its id had used long before had no leader.
 
-**Cause.** After a failover `is_unsure` is set, so `State::init` (`transactions/src/state.rs`) aborts in all usual partitions, and waits for each. Up to 128 stay usual, however long ago they were used.
+**The cause.** A transaction may take its id's usual partitions without a write, so a new coordinator must send a marker to each. Up to 128 stayed usual for good.
 
-**Fix.** Let a usual partition lapse, by a write, once it has not been used for a second or two. Then state what is left in the guide.
+**The fix.** A partition stops being usual, by a write, one or two seconds after its last transaction has ended. One that was used just before the failover is still waited for, since something may really be open there.
 
-No fix has been tried.
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/failovers.rs`.
+
+**The cost.** An id that falls idle writes one more record. A transaction that takes a partition after such a pause waits for a write of its coordinator, as each does in Kafka.

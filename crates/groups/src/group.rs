@@ -140,9 +140,8 @@ impl Group {
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
                 }
-                let decided = self.offsets.decided_by(sender, &positions);
                 self.offsets.commit(cx, sender, is_member, positions)?;
-                self.pending.drop_earlier(cx, sender, &decided);
+                self.pending.drop_earlier(cx, sender, &partitions);
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
@@ -185,7 +184,9 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            self.offsets.commit_pending(cx, self.pending.positions_of(ended));
+            for (id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, id, position, fence);
+            }
         }
         self.pending.drop_transaction(cx, ended);
     }
@@ -262,10 +263,10 @@ impl Group {
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
                 self.offsets.restore(id, entry, fence);
             }
-            Key::Pending(transaction, id) => {
+            Key::Pending(place, id) => {
                 let entry: Option<PendingOffset> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
-                self.pending.restore(transaction, id, entry, fence);
+                self.pending.restore(place, id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::fence::Fence;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
 
 pub struct Entry {
     position: Position,
@@ -69,16 +69,6 @@ impl Offsets {
         positions.iter().any(has_left)
     }
 
-    /// Those of which the commit is the last word. It is not if it was overtaken, or was repeated over a newer connection.
-    pub fn decided_by(&self, sender: Sender, positions: &Committed) -> Partitions {
-        let is_stale = |old: &Entry, new: &Position| {
-            old.fence.has_overtaken(sender) || old.fence.has_left(sender) && *new == old.position
-        };
-        let fresh =
-            positions.iter().filter(|(id, new)| !self.entries.get(id).is_some_and(|old| is_stale(old, new)));
-        fresh.map(|(&id, _)| id).collect()
-    }
-
     /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
     pub fn commit(
         &mut self,
@@ -104,13 +94,11 @@ impl Offsets {
         Ok(())
     }
 
-    /// Those of a transaction, which had room while they were pending. They fence every plain commit that is on its way.
-    pub fn commit_pending(&mut self, cx: &mut Context, positions: Committed) {
-        let now = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
-        for (id, position) in positions {
-            let fence = self.entries.get(&id).map_or(now, |old| old.fence.along_with(now));
-            self.save(cx, id, position, fence);
-        }
+    /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
+    /// come after the transaction's answer, and so after a plain commit that follows it.
+    pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
+        let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence));
+        self.save(cx, id, position, fence);
     }
 
     fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {

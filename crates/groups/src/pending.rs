@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, threshold};
+use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, Version, or_default, threshold};
 
 use crate::context::Context;
 use crate::fence::Fence;
@@ -23,6 +23,9 @@ const OVERDUE_AFTER: Threshold<Duration> = threshold!(
 
 /// A producer's id, and the number of its transaction.
 pub type TransactionKey = (i64, u64);
+/// A producer's id, and a slot that tells its pending offsets of one partition apart. Slots are used again, since each key
+/// leaves a tombstone. Before cluster version 11 the slot is the transaction's number.
+pub type Place = (i64, u64);
 
 pub struct PendingOffset {
     position: Position,
@@ -31,6 +34,9 @@ pub struct PendingOffset {
     order: u64,
     /// Of the group.
     pub owner: Account,
+    /// Of the transaction, unless the slot says it.
+    number: Option<u64>,
+    slot: u64,
     fence: Fence,
 }
 
@@ -40,8 +46,10 @@ shoal_base::stored_form! {
         epoch: i16,
         order: u64,
         owner: Account,
+        #[serde(deserialize_with = "or_default")]
+        number: Option<u64>,
     }
-    without fence
+    without slot, fence
 }
 
 #[derive(Default)]
@@ -86,19 +94,37 @@ impl Pending {
         let (transaction, order) = ((producer.id, number), self.next_order);
         let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
         for (id, position) in positions {
-            let entry = PendingOffset { position, epoch: producer.epoch, order, owner: cx.owner, fence };
-            cx.save(Key::Pending(transaction, id), &entry);
+            let slot = self.slot_for(transaction, id, cx.world.image.version);
+            let (epoch, number) = (producer.epoch, (number != slot).then_some(number));
+            let entry = PendingOffset { position, epoch, order, owner: cx.owner, number, slot, fence };
+            cx.save(Key::Pending((producer.id, slot), id), &entry);
             self.set(transaction, id, Some(entry));
         }
         Ok(())
     }
 
+    fn slot_for(&self, (producer, number): TransactionKey, id: PartitionId, version: Version) -> u64 {
+        let own = self.entries.get(&(producer, number)).and_then(|offsets| offsets.get(&id));
+        let first = own.map_or(if version < Version::THIRD { number } else { 0 }, |entry| entry.slot);
+        let is_free = |&slot: &u64| self.holder_of((producer, slot), id).is_none_or(|(_, it)| it == number);
+        (first..u64::MAX).find(is_free).expect("few are taken")
+    }
+
+    fn holder_of(&self, (producer, slot): Place, id: PartitionId) -> Option<TransactionKey> {
+        let mut its = self.entries.range((producer, 0)..=(producer, u64::MAX));
+        its.find(|(_, offsets)| offsets.get(&id).is_some_and(|it| it.slot == slot)).map(|(&holder, _)| holder)
+    }
+
     /// A plain commit takes their place, even if it equals the committed offset.
     pub fn doubt_commit(&self, sender: Sender, positions: &Committed) -> Option<Doubt> {
-        let entries =
-            self.entries.values().flat_map(|offsets| positions.keys().filter_map(|id| offsets.get(id)));
-        let earlier = entries.filter(|entry| !entry.fence.has_overtaken(sender));
-        earlier.filter_map(|entry| entry.fence.doubt(sender, true)).reduce(Doubt::and)
+        let doubt = |(id, new): (_, &Position)| {
+            let entries = self.entries.values().filter_map(|offsets| offsets.get(id));
+            let earlier = entries.filter(|old| !old.fence.has_overtaken(sender));
+            earlier
+                .filter_map(|old| old.fence.doubt(sender, new.offset < old.position.offset))
+                .reduce(Doubt::and)
+        };
+        positions.iter().filter_map(doubt).reduce(Doubt::and)
     }
 
     /// Of these offsets, or of all.
@@ -109,13 +135,12 @@ impl Pending {
     }
 
     /// What the transaction would commit.
-    pub fn positions_of(&self, transaction: TransactionKey) -> Committed {
-        self.entries
-            .get(&transaction)
-            .into_iter()
-            .flatten()
-            .map(|(&id, entry)| (id, entry.position.clone()))
-            .collect()
+    pub fn offsets_of(
+        &self,
+        transaction: TransactionKey,
+    ) -> impl Iterator<Item = (PartitionId, Position, Fence)> {
+        let entries = self.entries.get(&transaction).into_iter().flatten();
+        entries.map(|(&id, entry)| (id, entry.position.clone(), entry.fence))
     }
 
     /// Drops what others were to commit before this transaction commits the same offsets.
@@ -157,7 +182,7 @@ impl Pending {
 
     fn drop_all(&mut self, cx: &mut Context, doomed: Vec<(TransactionKey, PartitionId)>) {
         for (transaction, id) in doomed {
-            cx.erase(Key::Pending(transaction, id));
+            cx.erase(Key::Pending((transaction.0, self.entries[&transaction][&id].slot), id));
             self.set(transaction, id, None);
         }
     }
@@ -181,14 +206,18 @@ impl Pending {
         self.resume(cx);
     }
 
-    pub fn restore(
-        &mut self,
-        transaction: TransactionKey,
-        id: PartitionId,
-        entry: Option<PendingOffset>,
-        fence: Fence,
-    ) {
-        self.set(transaction, id, entry.map(|entry| PendingOffset { fence, ..entry }));
+    /// Compaction may have taken the tombstone between two holders of the place.
+    pub fn restore(&mut self, place: Place, id: PartitionId, entry: Option<PendingOffset>, fence: Fence) {
+        if let Some(former) = self.holder_of(place, id) {
+            self.set(former, id, None);
+        }
+        if let (Some(entry), (producer, slot)) = (entry, place) {
+            self.set(
+                (producer, entry.number.unwrap_or(slot)),
+                id,
+                Some(PendingOffset { slot, fence, ..entry }),
+            );
+        }
     }
 
     /// In memory only.

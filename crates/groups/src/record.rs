@@ -22,6 +22,6 @@ pub enum Key<'a> {
     Silence(&'a str),
     /// Of the whole partition, under a group without a name.
     Clock,
-    /// Since cluster version 10.
+    /// Since cluster version 10. Since 11 a [slot](crate::pending::Place) stands for the number.
     Pending(TransactionKey, PartitionId),
 }

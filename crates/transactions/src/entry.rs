@@ -38,7 +38,7 @@ pub struct Entry {
     decided: u64,
     /// When the newest connection was opened that the producer has used in its epoch.
     pub connected: Tick,
-    /// When the connection was opened over which a producer last started, or else when our term began.
+    /// When the last start arrived that was obeyed, or else when our term began.
     pub started: Tick,
     /// When our term began, if a transaction was open then.
     pub inherited: Tick,
@@ -47,6 +47,8 @@ pub struct Entry {
     pub lapses: Moment,
     /// Changes that nothing depends on are written by then.
     pub save_at: Option<Moment>,
+    /// When the usual partitions are next thinned out.
+    pub thin_at: Option<Moment>,
     resend_at: Option<Moment>,
     /// As the shard has them in its books.
     pub alarm: Option<Moment>,
@@ -66,6 +68,7 @@ impl Entry {
             waits: Vec::new(),
             lapses,
             save_at: None,
+            thin_at: None,
             resend_at: None,
             alarm: None,
         }
@@ -79,6 +82,7 @@ impl Entry {
         earliest([
             Some(self.lapses),
             self.save_at,
+            self.thin_at,
             self.resend_at,
             self.waits.first().map(|&(until, _)| until),
         ])

@@ -9,6 +9,8 @@ pub const MOST_PARTITIONS: usize = 20_000;
 pub const MOST_ENDINGS: Threshold<usize> = threshold!("transactions: unconfirmed ends of one id", 64, 2);
 /// While there are no more usual partitions than this, they keep those that the last transaction did not use.
 pub const FEW_USUAL: Threshold<usize> = threshold!("transactions: usual partitions that are kept", 128, 1);
+/// So many replaced producers of one id can have their last commits confirmed again.
+pub const MOST_FORMER_COMMITS: usize = 8;
 /// The highest that a producer is given, so that a marker can still fence it.
 pub const LAST_EPOCH: Threshold<usize> =
     threshold!("transactions: last epoch of a producer", i16::MAX as usize - 1, 3);

@@ -26,6 +26,7 @@ pub enum Question {
         owner: ProducerOwner,
         timeout: Duration,
         was: Option<ProducerEpoch>,
+        arrived: Tick,
     },
     /// It is answered once these partitions have the markers of every earlier transaction.
     Add {

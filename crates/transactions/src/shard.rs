@@ -25,6 +25,12 @@ const SAVE_WITHIN: Threshold<Duration> = threshold!(
     Duration::from_secs(1),
     Duration::from_millis(5)
 );
+/// A usual partition lapses after once or twice this time without use, so that no new coordinator waits for it.
+const THIN_EVERY: Threshold<Duration> = threshold!(
+    "transactions: time between thinnings of usual partitions",
+    Duration::from_secs(1),
+    Duration::from_millis(50)
+);
 /// A new coordinator keeps every id this long, whatever the date says.
 const SHORTEST_EXPIRY: Duration = Duration::from_hours(1);
 const LAPSE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -111,7 +117,7 @@ impl Shard {
     fn decide(&mut self, world: &mut World, asked: Asked) -> Result<Output, Refusal> {
         let Asked { ticket, account, connected, transactional_id: name, question } = asked;
         let partitions = match question {
-            Question::Init { owner, timeout, .. } if !self.entries.contains_key(name) => {
+            Question::Init { owner, timeout, arrived, .. } if !self.entries.contains_key(name) => {
                 if ENTRY_BYTES + name.len() > world.shared.room.room(account) {
                     return Err(Refusal::Full);
                 }
@@ -119,15 +125,16 @@ impl Shard {
                     with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
                 self.enter(world, name.into(), Entry::new(state));
                 self.change(world, name, |entry, cx| {
-                    (entry.started, cx.must_sync) = (connected, true);
+                    (entry.started, cx.must_sync) = (arrived, true);
                     Ok(())
                 })?;
                 None
             }
-            Question::Init { owner, timeout, was } => {
+            Question::Init { owner, timeout, was, arrived } => {
                 self.change(world, name, |entry, cx| {
-                    entry.started = entry.started.max(connected);
-                    entry.state.init(cx, owner, timeout, was)
+                    entry.state.init(cx, owner, timeout, was)?;
+                    entry.started = entry.started.max(arrived);
+                    Ok(())
                 })?;
                 None
             }
@@ -311,6 +318,9 @@ impl Shard {
             (true, false) => _ = self.open.remove(&name),
             _ => {}
         }
+        if entry.state.may_thin_usual() {
+            entry.thin_at.get_or_insert(world.now.at + THIN_EVERY.get());
+        }
         // An alarm that rings too early does no harm, so a busy producer does not move it.
         if let Some(at) = entry.deadline().filter(|&at| entry.alarm.is_none_or(|set| at < set)) {
             if let Some(set) = entry.alarm.replace(at) {
@@ -344,10 +354,14 @@ impl Shard {
                 return self.expire(world, name);
             }
         }
-        self.visit(world, name, |entry, world| {
+        let is_thinned = self.visit(world, name, |entry, world| {
             entry.alarm = None;
             entry.resend_markers(world.shared, now, world.replicas);
+            entry.thin_at.take_if(|at| *at <= now.at).is_some() && entry.state.thin_usual()
         });
+        if is_thinned == Some(true) {
+            self.unsaved.insert(name.clone());
+        }
     }
 
     fn expire(&mut self, world: &mut World, name: &Arc<str>) {
@@ -382,10 +396,17 @@ fn with_context<T>(
     room: usize,
     act: impl FnOnce(&mut Context) -> T,
 ) -> (T, bool) {
-    let unix_ms = world.unix_ms();
+    let (unix_ms, version) = (world.unix_ms(), world.replicas.image().version);
     let new_id = &mut |owner| world.shared.producer_ids.next_at_home(world.replicas, owner, term.id.index);
-    let mut cx =
-        Context { unix_ms, coordinator_epoch: term.epoch.0, room, new_id, must_sync: false, ended: None };
+    let mut cx = Context {
+        unix_ms,
+        version,
+        coordinator_epoch: term.epoch.0,
+        room,
+        new_id,
+        must_sync: false,
+        ended: None,
+    };
     let result = act(&mut cx);
     let Context { must_sync, ended, .. } = cx;
     let tally = &mut world.shared.tally;

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, mark};
+use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, Version, mark, or_default};
 
-use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_PARTITIONS};
+use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS};
 use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
 
 pub type Partitions = BTreeSet<PartitionId>;
@@ -25,7 +25,7 @@ pub struct State {
     began_unix_ms: Option<i64>,
     /// Those of the open transaction. It is open if there are any.
     open: Partitions,
-    /// A transaction may take these without a write. They change only when one ends.
+    /// A transaction may take these without a write. They grow only when one ends.
     usual: Partitions,
     /// The next transaction may even begin without a write. In the explicit flow a new coordinator could not tell the end of
     /// such a transaction from a retry of the last one's.
@@ -37,6 +37,10 @@ pub struct State {
     endings: VecDeque<Ending>,
     /// Of the client that last added partitions.
     pub fingerprint: Option<Fingerprint>,
+    /// The last commits of the producers that were replaced, whose answers they may lack. Oldest first.
+    former_commits: Vec<End>,
+    /// The usual partitions that have been used since the last thinning.
+    used_lately: Partitions,
     /// An earlier coordinator may have let the current transaction write to any of the usual partitions.
     is_unsure: bool,
 }
@@ -56,8 +60,10 @@ shoal_base::stored_form! {
         last_end: Option<End>,
         endings: VecDeque<Ending>,
         fingerprint: Option<Fingerprint>,
+        #[serde(deserialize_with = "or_default")]
+        former_commits: Vec<End>,
     }
-    without is_unsure
+    without used_lately, is_unsure
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,6 +90,7 @@ struct Ending {
 /// What a change needs from outside.
 pub struct Context<'a> {
     pub unix_ms: i64,
+    pub version: Version,
     pub coordinator_epoch: i32,
     /// The bytes by which the state may grow.
     pub room: usize,
@@ -121,6 +128,8 @@ impl State {
             last_end: None,
             endings: VecDeque::new(),
             fingerprint: None,
+            former_commits: Vec::new(),
+            used_lately: Partitions::new(),
             is_unsure: false,
         })
     }
@@ -187,14 +196,45 @@ impl State {
         }
         let successor =
             if owner.may_use(self.producer.id) { self.successor(cx)? } else { cx.new_producer(owner)? };
+        if cx.version >= Version::THIRD {
+            self.keep_last_commit();
+        }
         if self.may_be_open() {
             mark!("transactions: a new producer aborts its predecessor's transaction");
             self.decide(cx, Cause::Aborted, successor);
         }
         (self.producer, self.predecessor, self.timeout) = (successor, was, timeout);
         (self.usual, self.may_begin_unsynced, self.is_unsure) = (Partitions::new(), false, false);
+        self.used_lately.clear();
         (self.began_unix_ms, self.used_unix_ms, cx.must_sync) = (None, cx.unix_ms, true);
         Ok(())
+    }
+
+    /// Unless a later transaction may have the same epoch, since the commit of that would then pass for its retry.
+    fn keep_last_commit(&mut self) {
+        if let Some(last @ End { cause: Cause::Committed, producer, .. }) = self.last_end
+            && (producer != self.producer || !self.may_be_open())
+            && self.former_commits.last().is_none_or(|kept| kept.producer != producer)
+        {
+            if self.former_commits.len() == MOST_FORMER_COMMITS {
+                self.former_commits.remove(0);
+            }
+            self.former_commits.push(last);
+        }
+    }
+
+    /// While it is unsure, any of them may be open.
+    pub fn may_thin_usual(&self) -> bool {
+        !self.usual.is_empty() && !self.is_unsure
+    }
+
+    /// Drops the usual partitions that have not been used since the last call. Returns whether there were any.
+    pub fn thin_usual(&mut self) -> bool {
+        let before = self.usual.len();
+        if self.may_thin_usual() {
+            self.usual = std::mem::take(&mut self.used_lately);
+        }
+        self.usual.len() < before
     }
 
     pub fn add(
@@ -267,7 +307,8 @@ impl State {
     /// A commit is confirmed even to a producer that has been fenced since, which would take an error for an abort.
     fn end_again(&self, producer: ProducerEpoch, cause: Cause) -> Result<ProducerEpoch, Refusal> {
         let is_current = producer == self.producer || Some(producer) == self.predecessor;
-        let Some(last) = self.last_end.filter(|last| last.producer == producer) else {
+        let Some(last) = self.last_end.iter().chain(&self.former_commits).find(|it| it.producer == producer)
+        else {
             return self.check(producer).and(Err(Refusal::NotOpen));
         };
         mark!("transactions: an end comes again");
@@ -295,7 +336,9 @@ impl State {
         }
         if self.usual.len() > FEW_USUAL.get() {
             self.usual.clear();
+            self.used_lately.clear();
         }
+        self.used_lately.extend(&written);
         self.usual.extend(written);
         self.number += 1;
         if !partitions.is_empty() {

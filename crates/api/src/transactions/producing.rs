@@ -42,7 +42,8 @@ impl Handler for InitProducerIdRequest {
                 let timeout = Duration::from_millis(self.transaction_timeout_ms.try_into().unwrap_or(0));
                 let was =
                     Some(producer(self.producer_id, self.producer_epoch)).filter(|&was| was != NO_PRODUCER);
-                return api.ask_for_producer(call, id, Question::Init { owner, timeout, was }, 4, response);
+                let question = Question::Init { owner, timeout, was, arrived: api.groups.sender.arrived };
+                return api.ask_for_producer(call, id, question, 4, response);
             }
             None => api
                 .transactions

@@ -1,5 +1,6 @@
 //! Transactions from their producer's side. Broker 0 leads and coordinates everything at first, and broker 1 can take over.
 
+mod failovers;
 mod hang_ups;
 mod late;
 

@@ -86,3 +86,54 @@ fn kafkajs_commits_over_a_connection_that_is_older_than_its_coordinator_unless_i
         assert_eq!(cluster.readable(0), (i32::from(!is_closed), is_closed));
     }
 }
+
+/// It goes back, and so waits for a close that does not come.
+#[test]
+fn a_plain_commit_that_waits_while_the_marker_of_earlier_offsets_arrives_is_stored() {
+    in_both_flows(|cluster, mut producer| {
+        let committer = cluster.connect(0);
+        producer.commit_offset(cluster, 7).unwrap();
+        cluster.send(committer, 9, &commit(&[(0, 5)]));
+        assert!(cluster.frame(committer).is_none());
+        producer.end(cluster, true).unwrap();
+        cluster.wait(1000);
+        let answer = cluster.receive::<OffsetCommitRequest>(committer, 9).unwrap();
+        assert_eq!((answer.topics[0].partitions[0].error_code, cluster.stable_offset()), (0, Ok(5)));
+    });
+}
+
+#[test]
+fn a_plain_commit_that_waits_leaves_the_offsets_of_a_later_transaction() {
+    for marker_after_ms in [0, 1000] {
+        let cluster = &mut cluster();
+        let (mut producer, committer) = (Producer::new(cluster, Explicit), cluster.connect(0));
+        cluster.ask(0, 9, &commit(&[(0, 6)]));
+        cluster.send(committer, 9, &commit(&[(0, 5)]));
+        producer.commit_offset(cluster, 7).unwrap();
+        assert!(cluster.frame(committer).is_none());
+        cluster.wait(marker_after_ms);
+        producer.end(cluster, true).unwrap();
+        cluster.wait(1000);
+        assert_eq!(cluster.stable_offset(), Ok(7));
+    }
+}
+
+#[test]
+fn a_late_start_fences_no_producer_that_has_started_over_an_older_connection() {
+    let cluster = &mut cluster();
+    let [older, left] = [0, 0].map(|broker| cluster.connect(broker));
+    cluster.send(left, 0, &ApiVersionsRequest::default());
+    let started = cluster.call(older, 5, &init(None));
+    let me = ProducerEpoch { id: started.producer_id.0, epoch: started.producer_epoch };
+    send_late(cluster, left, 5, &init(None));
+    assert_eq!(Producer { flow: Implicit, me, sequences: [0; 3] }.write(cluster, 0), Ok(()));
+}
+
+#[test]
+fn a_start_that_is_refused_casts_no_doubt_on_the_producer() {
+    let cluster = &mut cluster();
+    let (zombie, own) = (Producer::new(cluster, Explicit), cluster.connect(0));
+    cluster.call(own, 5, &init(None));
+    assert_eq!(outcome(cluster.ask(0, 5, &init(Some(zombie.me))).error_code), Err(ProducerFenced));
+    assert_eq!(cluster.call(own, 5, &init(None)).error_code, 0);
+}

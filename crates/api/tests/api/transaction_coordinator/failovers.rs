@@ -1,0 +1,71 @@
+//! What a new coordinator finds in its log.
+
+use std::collections::BTreeSet;
+
+use shoal_records::Records;
+use shoal_replication::Read;
+
+use super::*;
+
+#[test]
+fn the_retry_of_a_commit_succeeds_whatever_later_producers_have_done() {
+    in_both_flows(|cluster, mut producer| {
+        producer.write(cluster, 0).unwrap();
+        let unanswered = producer;
+        producer.end(cluster, true).unwrap();
+        for leader in [1, 0, 1] {
+            cluster.hand_over(cluster.home(), Some(leader));
+            Producer::new(cluster, producer.flow).transact(cluster, &[0]);
+            assert_eq!({ unanswered }.end(cluster, true), Ok(()));
+        }
+    });
+}
+
+#[test]
+fn the_commit_of_a_transaction_that_a_later_producer_has_aborted_passes_for_no_retry() {
+    in_both_flows(|cluster, mut producer| {
+        producer.transact(cluster, &[0]);
+        producer.write(cluster, 0).unwrap();
+        cluster.hand_over(cluster.home(), Some(1));
+        Producer::new(cluster, producer.flow).transact(cluster, &[0]);
+        assert_eq!(producer.end(cluster, true), Err(ProducerFenced));
+    });
+}
+
+#[test]
+fn a_new_producer_waits_for_no_partition_that_its_id_has_not_used_lately() {
+    for later in [&[][..], &[0]] {
+        let cluster = &mut cluster();
+        let mut producer = Producer::new(cluster, Implicit);
+        producer.transact(cluster, &[1]);
+        for _ in 0..10 {
+            later.iter().for_each(|&index| producer.transact(cluster, &[index]));
+            cluster.wait(220);
+        }
+        cluster.hand_over(partition(1), None);
+        cluster.hand_over(cluster.home(), Some(1));
+        Producer::new(cluster, Implicit).transact(cluster, &[0]);
+    }
+}
+
+#[test]
+fn the_offsets_of_a_producers_transactions_share_a_key() {
+    let cluster = &mut cluster();
+    let (mut producer, home) = (Producer::new(cluster, Implicit), cluster.home_of_group());
+    for offset in 0..10 {
+        producer.commit_offset(cluster, offset).unwrap();
+        cluster.hand_over(home, Some(1 - offset as i32 % 2));
+        producer.end(cluster, true).unwrap();
+        assert_eq!(cluster.stable_offset(), Ok(offset));
+    }
+    let read = cluster.brokers[0].replicas.read(Read::by_broker(home, 0, 1 << 20));
+    let Ok(std::task::Poll::Ready(span)) = read else { panic!("the log is in memory") };
+    let mut keys = BTreeSet::new();
+    for batch in span.into_batches() {
+        let mut records = Records::of(&batch).unwrap();
+        while let Some(record) = records.next_record().unwrap() {
+            keys.insert(record.key.unwrap().to_vec());
+        }
+    }
+    assert_eq!(keys.len(), 2, "one is for the committed offset, and one for the pending ones");
+}
