@@ -1,19 +1,15 @@
 # one-cut-link-holds-readers-past-the-time-out
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** If a coordinator cannot reach one leader, its transaction does not end there, and the status is Healthy.
-
-**Met:** in one fault.
-
-**Test:** `one-cut-link-holds-readers-past-the-time-out`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `one-cut-link-holds-readers-past-the-time-out`: X5. The coordinator and a leader, two brokers of one rack, cannot reach each other. Both reach the four others. An open transaction times out after 10 s. Within 45 s, committed readers must get the plain record that follows it. On 0.3.0 it says: "readers are still held up after 45 s, and the status is `Healthy. Every partition takes writes, and has all its copies.`"
+**How it showed.** In `one-cut-link-holds-readers-past-the-time-out` a coordinator and a leader cannot reach each other, and both reach all others. A transaction that had timed out held readers up without end. Nor could any begin there.
 
-**Cause.** `Replicas::send_transaction` (`replication/src/replicas/transactions.rs`) has only direct paths. Nothing acts on markers that stay unconfirmed.
+**The cause.** Markers and permits took only the direct way. The two shared no partition, so nothing else noticed the cut.
 
-**Fix.** Send a repeated marker through another broker, such as a follower of the partition. Let the status name markers that are overdue.
+**The fix.** A marker or a question that is sent again also goes to a third broker, each time another. Each such message says whom it is for, so that broker passes it on, and the answer too, and keeps nothing.
 
-No fix has been tried.
+**The tests.** The case, and `one-cut-link-stops-transactions`.
+
+**The cost.** A repeat takes three messages. No byte is new, and a broker of an earlier release passes nothing on. The status does not name such a cut.

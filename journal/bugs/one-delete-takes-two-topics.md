@@ -20,4 +20,4 @@ That would be a wrong answer where the topic had existed before, with other sett
 
 **The cost.** `shoal group delete` fails where it used to try again.
 
-**What it does not cover.** Stock admin clients repeat a deletion by name, as they do with Kafka, and the broker cannot tell a repeat from a new request. Give them the topic's id. Settings, quotas, passwords and ACLs are still sent again, so they may be applied twice while their command runs.
+**What it does not cover.** [Stock admin clients](franz-go-deletes-two-topics.md) and [the other commands](repeated-command-shortens-a-later-retention.md) have entries of their own.

@@ -1,17 +1,16 @@
 # repeated-command-shortens-a-later-retention
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** Shoal's commands repeat a change whose answer was lost, and so can undo a later one, such as a longer retention.
-
-**Met:** in one fault.
-
-**Test:** `repeated-command-shortens-a-later-retention`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `repeated-command-shortens-a-later-retention`: P20, N59. The answer to `shoal topic set` of a short retention is lost. A week is then confirmed, and records are written. On 0.3.0 it says: "the command set its value twice, and ended with 0; 0 of 100 records are left"
+**How it showed.** In `repeated-command-shortens-a-later-retention` the answer to `shoal topic set` is lost, and a longer retention is then confirmed. The command set its value again, and all 100 records expired.
 
-**Cause, and a fix to try:** `change` in `client/src/changes.rs` repeats. Give each change an id. Quotas, passwords and ACLs are repeated too.
+**The cause.** Shoal's client repeated a change after any error that might pass.
 
-No fix has been tried.
+**The fix.** A change of settings, quotas, passwords, ACLs or offsets, and a drain, is repeated only while it is known to have done nothing: it was never sent, or its refusal says so.
+Otherwise the command fails, and says that the change may have taken effect. Comparing values before a repeat would not do, since the later change may have restored the old one.
+
+**The tests.** The case, and `crates/shoal/tests/processes/lost_answers.rs`.
+
+**The cost.** Such a command fails if its broker or the controller does while it waits for the answer.

@@ -1,17 +1,16 @@
 # stock-list-misses-groups-in-a-clean-restart
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** While coordinators move, a stock client's list of groups or transactions can lack many, with no error.
-
-**Met:** in one fault.
-
-**Test:** `stock-list-misses-groups-in-a-clean-restart`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `stock-list-misses-groups-in-a-clean-restart`: P16. librdkafka lists 200 groups again and again, while each broker is stopped cleanly and started. On 0.3.0 it says: "list 717 has 155 of the 200 groups, and no error"
+**How it showed.** In `stock-list-misses-groups-in-a-clean-restart` librdkafka listed 66 of 200 groups during a clean restart, with no error.
 
-**Cause, and a fix to try:** `api/src/groups/list_groups.rs`. Give a retriable error just after a shard has left. ListTransactions is alike.
+**The cause.** A client adds up the brokers' lists. A shard's new leader may answer before it has the shard, and the old one after.
 
-No fix has been tried.
+**The fix.** A broker answers ListGroups and ListTransactions with NOT_COORDINATOR for 2 s after it has lost a shard or has started without some, and while any shard has no leader.
+COORDINATOR_LOAD_IN_PROGRESS would not do: Java asks only that broker again, and keeps the other answers. Shoal's own tools [can tell a gap](groups-vanish-while-moving.md), and are answered as before.
+
+**The tests.** The case, and `crates/api/tests/api/transaction_coordinator/failovers.rs`.
+
+**The cost.** A stock client's list has an error at those times. The protocol cannot help a client that takes longer to ask all brokers, or does not know them all.

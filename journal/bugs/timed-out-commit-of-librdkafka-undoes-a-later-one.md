@@ -1,8 +1,8 @@
 # timed-out-commit-of-librdkafka-undoes-a-later-one
 
-**Status:** open, no time. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
-**What is left:** A commit that has timed out in librdkafka, whose socket stays open, can undo a later one.
+**What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit. Close that client after a time-out.
 
 **Met:** in one fault.
 
@@ -10,8 +10,11 @@
 
 **Found by:** an independent check of 0.3.0.
 
-- `timed-out-commit-of-librdkafka-undoes-a-later-one`: P55, P16. A client's packets are lost for some seconds, so its change of an offset to 90 times out. It stays connected. Another client's commit of 10 is then confirmed. In the control the first has ended by then. On 0.3.0 it says: "10 was the last commit to be confirmed, and the offset is 90"
+**How it showed.** A client's packets are lost for some seconds, so its change of an offset to 90 times out. Another client's commit of 10 is then confirmed, and the offset ends at 90.
 
-**Cause, and a fix to try:** `probe_for_offsets` in `api/src/fence.rs`. Refuse it to clients that retry.
+**The cause.** The probe takes an open socket for a client that waits.
 
-No fix has been tried.
+**What was tried.** An answer on which a client that waits asks again would tell the two apart. A proxy answered librdkafka 2.16's admin client with each error code from 1 to 127, with -1, and with a closed connection. It asked again on none.
+
+So any refusal reaches the application. And the late request has the packets of an innocent one: an idle connection raises an offset that another has just set, as in `stock-admins-take-turns`, or lowers it, as in `reset-refused-in-a-well-cluster`.
+Refusing those [was tried before](abandoned-commit.md), and was worse than the bug.

@@ -360,6 +360,23 @@ def transactional_offsets_are_not_compacted_for_a_day(cluster):
 
 
 @case
+def one_cut_link_stops_transactions(cluster):
+    """The coordinator cannot reach the other broker of its rack, which leads the topic and keeps the group. Java must still commit."""
+    cluster.segment(6), cluster.grow(6)
+    broker = coordinator(cluster, "biller", 1)
+    replicas = [(broker + step) % 6 + 1 for step in (2, 3, 4)]
+    place(cluster, "t", replicas)
+    group = next(name for name in map("g{}".format, range(99)) if coordinator(cluster, name, 0) == replicas[0])
+    FAULT and cluster.cut([broker], replicas[:1])
+    biller = Java(cluster, "biller", "max.block.ms=30000")
+    for step in "init", "begin", f"offset {group} t 1", "send t invoice", "commit":
+        if (told := biller.attempt(step)) != "ok":
+            return f"`{step}` fails: {told[:100]}"
+    if not until(20, lambda: cluster.read("t") == ["invoice"] and stable_offset(replicas[0], group, "t") == [1]):
+        return "the commit is confirmed, and does not show"
+
+
+@case
 def one_cut_link_holds_readers_past_the_time_out(cluster):
     """X5. The coordinator and a leader, two brokers of one rack, cannot reach each other. Both reach the four others. An open
     transaction times out after 10 s. Within 45 s, committed readers must get the plain record that follows it."""

@@ -90,6 +90,28 @@ def repeated_command_shortens_a_later_retention(cluster):
 def timed_out_retention_of_librdkafka_undoes_a_later_one(cluster):
     """N59, P16, P20. A client's packets are lost for some seconds, so its change to a short retention times out. It stays connected.
     A week is then confirmed, and records are written. In the control the client has ended by then."""
+    return retentions_time_out(cluster, [1234])
+
+
+@case
+def timed_out_retries_of_a_retention_undo_a_later_one(cluster):
+    """The same, but the application tries three times."""
+    return retentions_time_out(cluster, [1234] * 3)
+
+
+@case
+def timed_out_retention_follows_a_harmless_one(cluster):
+    """The same, behind a change to a long retention, which passes its probe."""
+    return retentions_time_out(cluster, [2 * 10**9, 1234])
+
+
+@case
+def timed_out_long_retention_undoes_a_later_one(cluster):
+    """P16. The same for a change that destroys nothing."""
+    return retentions_time_out(cluster, [2 * 10**9])
+
+
+def retentions_time_out(cluster, values):
     cluster.segment(3), cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.ms=1000")
     admin = AdminClient(servers(cluster))
 
@@ -103,13 +125,13 @@ def timed_out_retention_of_librdkafka_undoes_a_later_one(cluster):
     assert until(20, lambda: not failure(admin, 10**9))
     for broker in 1, 2, 3:
         lose_open_connections(cluster, broker)
-    assert failure(admin, 1234), "it did not time out"
+    assert all(failure(admin, ms) for ms in values), "it did not time out"
     if not FAULT:
         del admin
     do(cluster, "topic set t retention.ms=604800001")
     assert put(cluster, "t", batch(b"k", b"v", 100))
     cluster.mend(), time.sleep(15)
-    if not has_config(604800001):
+    if not any(map(has_config, {604800001, *values} - {values[-1]})):
         until(40, lambda: not cluster.read("t"))
         return f"the change that timed out has replaced the confirmed one, and {len(cluster.read('t'))} of 100 records are left"
 

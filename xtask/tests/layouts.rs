@@ -89,9 +89,11 @@ fn text(tokens: &impl ToTokens) -> String {
     tokens.to_token_stream().to_string().replace(' ', "")
 }
 
-/// Types that have replaced others since the last release. Each has a test that shows its bytes to be the same.
-const SAME_BYTES: [(&str, &str); 1] =
-    [("Arc<BTreeMap<i64,Producer>>", "CopyOnWrite<ProducerTable<Producer>>")];
+/// Types and names that have replaced others since the last release. Each has a test that shows its bytes to be the same.
+const SAME_BYTES: [(&str, &str); 2] = [
+    ("Arc<BTreeMap<i64,Producer>>", "CopyOnWrite<ProducerTable<Producer>>"),
+    ("namesake_deleted_at: u64", "grave_index: u64"),
+];
 
 /// The test above only makes a change visible. This one forbids it, for what a release stores or sends.
 #[test]

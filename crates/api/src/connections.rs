@@ -190,7 +190,7 @@ impl Connections {
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
         let turn = connection.asked;
         connection.asked += 1;
-        let present_at = read_index.map_or(0, |_| connection.fence.present.index);
+        let present_at = read_index.map_or(0, |_| connection.fence.present_at());
         let listener = connection.origin.listener;
         Some(Responder {
             listener,

@@ -8,12 +8,13 @@
 //! first byte of the answer, and waits until the client's kernel has acknowledged that. A closed socket never does. If the
 //! last answer was given after the change, its acknowledgement does as well. No clock has a part in this.
 //!
-//! A socket can also outlive its client's interest, as a proxy's does. Only against that do durations count here, and a wrong
+//! A socket can also outlive its client's interest, as a proxy's does, or that of librdkafka's admin client. So a *grave* change, which
+//! destroys or grants, is refused if it ends a silence in which it was overtaken. Only there do durations count, and a wrong
 //! one costs an innocent client a wait or a retry. `journal/late-requests.md` has the designs that lost.
 
 use std::time::Duration;
 
-use shoal_base::{Moment, mark};
+use shoal_base::{Moment, crc32c, mark};
 use shoal_groups::{Doubt, Sender, Tick};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::Fenced;
@@ -23,7 +24,8 @@ use crate::{ConnectionId, Request};
 /// Our image may lag, so a request that is younger than this can seem to precede a change that its client has seen confirmed.
 const YOUTH: Duration = Duration::from_secs(1);
 /// TCP sends a lost close again once the request before it is acknowledged, which takes a round trip and up to 40 ms.
-const CHANGE_AWAITS_CLOSE: Duration = Duration::from_millis(200);
+/// So it does with the requests that were stuck behind that one.
+pub(crate) const CHANGE_AWAITS_CLOSE: Duration = Duration::from_millis(200);
 const COMMIT_AWAITS_CLOSE: Duration = Duration::from_millis(500);
 /// A handler that runs after a probe is charged to nobody.
 const LARGEST_PROBED_AHEAD: usize = 64 << 10;
@@ -57,11 +59,17 @@ pub(crate) struct Fence {
     waits_since: Point,
     /// When the silence began that it has ended. It may have spent all of that in the network.
     quiet_since: Point,
+    /// When the last long silence began and ended, until a change is refused. What was stuck behind the request that ended it comes soon after.
+    long_silence: Option<(Point, Moment)>,
     /// Whether the next request has arrived, or may have.
     has_next: bool,
     /// Whether more requests lay behind the last one when it went in.
     pub has_backlog: bool,
     last_key: Option<ApiKey>,
+    /// A checksum of the client id of its last DeleteTopics.
+    pub deleter: u32,
+    /// Whether a change of the last request was refused, since it may have been given up.
+    pub has_refused: bool,
     pub probe: Option<Probe>,
     /// An answer has only one first byte.
     has_spent_byte: bool,
@@ -77,9 +85,12 @@ impl Fence {
             previous: never,
             waits_since: now,
             quiet_since: now,
+            long_silence: None,
             has_next: false,
             has_backlog: false,
             last_key: None,
+            deleter: 0,
+            has_refused: false,
             probe: None,
             has_spent_byte: false,
         }
@@ -90,6 +101,9 @@ impl Fence {
         if !std::mem::replace(&mut self.has_next, true) {
             (self.quiet_since, self.waits_since) =
                 (self.last, if self.last_key.is_some() { now } else { self.last });
+            if now.at - self.last.at >= YOUTH {
+                self.long_silence = Some((self.last, now.at));
+            }
         }
     }
 
@@ -103,7 +117,10 @@ impl Fence {
         }
         let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
         (self.last, self.has_next) = (now, request.is_followed);
-        self.has_spent_byte = false;
+        (self.has_spent_byte, self.has_refused) = (false, false);
+        if key == ApiKey::DeleteTopics {
+            self.deleter = crc32c(&request.client_id);
+        }
 
         // Records leave no fence, and these would take the ones that were written since their client gave up.
         let deletes_records = matches!(key, ApiKey::DeleteTopics | ApiKey::DeleteRecords);
@@ -128,16 +145,27 @@ impl Fence {
         is_due.then_some(Probe { shows: self.opened, sends_first_byte, ends_after: self.last.at })
     }
 
+    /// The index after which the controller is to fence its request. The probe of one request says nothing of those that were stuck behind it.
+    pub fn present_at(&self) -> u64 {
+        self.recent_silence().map_or(self.present.index, |began| began.index.min(self.present.index))
+    }
+
+    fn recent_silence(&self) -> Option<Point> {
+        self.long_silence.filter(|&(_, ended)| self.waits_since.at < ended + YOUTH).map(|(began, _)| began)
+    }
+
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
-    pub fn probe_for_change(&self, now: Moment, fenced: &Fenced) -> Option<Probe> {
+    pub fn probe_for_change(&mut self, now: Moment, fenced: &Fenced) -> Option<Probe> {
         let heard_by = |index| if index <= self.last.index { self.last.at } else { now };
         let precedes = |since: Point, index| since.index < index && heard_by(index) - since.at >= YOUTH;
         let needs_new_byte = self.previous.index.max(self.present.index) < fenced.index;
-        if precedes(self.waits_since, fenced.index)
-            || precedes(self.quiet_since, fenced.namesake_deleted_at)
+        let may_be_of = self.recent_silence().unwrap_or(self.quiet_since);
+        if precedes(self.waits_since, fenced.index) && self.present.index < fenced.index
+            || precedes(may_be_of, fenced.grave_index)
             || needs_new_byte && self.has_spent_byte
         {
             mark!("api: a fenced change is refused");
+            (self.long_silence, self.has_refused) = (None, true);
             return None;
         }
         mark!("api: a fenced change waits for its client");

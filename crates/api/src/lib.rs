@@ -25,6 +25,7 @@ mod fence;
 mod groups;
 mod handler;
 mod inquiries;
+mod lists;
 mod operator;
 mod quotas;
 mod request;
@@ -44,13 +45,14 @@ use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Re
 use shoal_replication::{Notice, Replicas};
 use shoal_status::{Load, Meter, Modes};
 
-use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
+use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::{Point, Probe};
 use crate::groups::Groups;
 use crate::handler::{Call, Handler};
+use crate::lists::Lists;
 use crate::security::Logins;
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
@@ -131,6 +133,8 @@ pub struct Api {
     /// The requests that go to their handlers once their clients are shown to be there.
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
+    repeated_deletions: RepeatedDeletions,
+    lists: Lists,
     groups: Groups,
     transactions: Transactions,
     offset_permits: OffsetPermits,
@@ -160,6 +164,8 @@ impl Api {
             gate: Gate::default(),
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
+            repeated_deletions: RepeatedDeletions::default(),
+            lists: Lists::default(),
             groups: Groups::new(seed),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
@@ -178,6 +184,7 @@ impl Api {
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
+        self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
@@ -190,6 +197,7 @@ impl Api {
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
+        self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -218,7 +226,11 @@ impl Api {
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
+            if fence.has_refused && request.was_sent_ahead {
+                return self.connections.close(to, "the requests behind a fenced one may be as old");
+            }
             probe = fence.begin(point, &request);
+            self.repeated_deletions.handle_next_request(connection);
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
@@ -334,6 +346,8 @@ impl Api {
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
+        self.repeated_deletions.handle_image(now.at, replicas.image(), delta);
+        self.lists.handle_image(now.at, self.me, replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
         self.transactions.coordinator.handle_image(replicas.image());
         self.transactions.hang_ups.handle_image(replicas.image(), delta);
@@ -406,6 +420,7 @@ impl Api {
         outputs.extend(self.excused.take().map(Output::Excuse));
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
+        self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {

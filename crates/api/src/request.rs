@@ -29,6 +29,8 @@ pub struct Request {
     pub(crate) read_index_need: ReadIndexNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
+    /// Whether it may have arrived before the answer to the one before it. Likewise.
+    pub was_sent_ahead: bool,
     memory: usize,
     decoded_memory: usize,
     /// The part of its memory that recompressing has added.
@@ -90,6 +92,7 @@ impl Request {
                 growth: 0,
                 was_costly: false,
                 is_followed: false,
+                was_sent_ahead: false,
             });
         };
         let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
@@ -105,6 +108,7 @@ impl Request {
             growth: 0,
             was_costly: false,
             is_followed: false,
+            was_sent_ahead: false,
         })
     }
 

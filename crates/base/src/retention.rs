@@ -27,6 +27,21 @@ pub struct Retention {
     pub segment_age: Duration,
 }
 
+impl Retention {
+    /// Whether it may take a record that the other still keeps.
+    pub fn keeps_less_than(&self, other: &Self) -> bool {
+        let limits = |it: &Self| {
+            let ages = [it.max_age, it.max_age.and(it.grace)].map(|age| age.filter(|_| it.delete));
+            let lags = [it.compaction_lag, it.tombstone_life].map(|lag| it.compact.then_some(lag));
+            let times = ages.into_iter().chain(lags).map(|time| time.map(|it| it.as_millis()));
+            times
+                .chain([it.max_bytes.filter(|_| it.delete).map(u128::from)])
+                .map(|it| it.unwrap_or(u128::MAX))
+        };
+        limits(self).zip(limits(other)).any(|(ours, theirs)| ours < theirs)
+    }
+}
+
 impl Default for Retention {
     /// Kafka's defaults, except that an old timestamp shortens no record's stay.
     fn default() -> Self {

@@ -69,27 +69,29 @@ impl Client {
         request: &R,
         read: impl Fn(R::Response) -> Result<T>,
     ) -> Result<T> {
-        self.call_while(target, request, read, Error::is_retriable).await
+        self.call_while(target, request, read, |error, _| error.is_retriable()).await
     }
 
+    /// `may_repeat` is also told whether the attempt got as far as sending the request.
     pub(crate) async fn call_while<R: Request, T>(
         &self,
         target: Target<'_>,
         request: &R,
         read: impl Fn(R::Response) -> Result<T>,
-        may_repeat: impl Fn(&Error) -> bool,
+        may_repeat: impl Fn(&Error, bool) -> bool,
     ) -> Result<T> {
         let give_up = Instant::now() + self.config().patience;
         let mut doubt = !matches!(target, Target::Any) && self.address(target).is_none();
         loop {
+            let mut was_sent = false;
             let attempt = async {
                 if doubt {
                     self.locate(target).await?;
                 }
-                read(self.call_once(target, request).await?)
+                read(self.attempt(target, request, &mut was_sent).await?)
             };
             match attempt.await {
-                Err(error) if may_repeat(&error) && Instant::now() < give_up => doubt = true,
+                Err(error) if may_repeat(&error, was_sent) && Instant::now() < give_up => doubt = true,
                 outcome => return outcome,
             }
             sleep(self.config().retry_backoff).await;
@@ -98,10 +100,20 @@ impl Client {
 
     /// One attempt, on what the cache says now.
     pub async fn call_once<R: Request>(&self, target: Target<'_>, request: &R) -> Result<R::Response> {
+        self.attempt(target, request, &mut false).await
+    }
+
+    async fn attempt<R: Request>(
+        &self,
+        target: Target<'_>,
+        request: &R,
+        was_sent: &mut bool,
+    ) -> Result<R::Response> {
         if matches!(target, Target::Any) {
-            return self.call_any(request).await;
+            return self.call_any(request, was_sent).await;
         }
         let (address, mut connection) = self.take_connection(target).await?;
+        *was_sent = true;
         let response = self.call_on(&mut connection, request).await;
         self.put_back(address, connection, response)
     }
@@ -146,12 +158,13 @@ impl Client {
         Ok((address, connection))
     }
 
-    async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {
+    async fn call_any<R: Request>(&self, request: &R, was_sent: &mut bool) -> Result<R::Response> {
         let idle = self.0.informants.lock().unwrap().take();
         let mut informant = match idle {
             Some(informant) => informant,
             None => Informant::new(self.connect(Target::Any).await?),
         };
+        *was_sent = true;
         let response = self.call_on(&mut informant.connection, request).await?;
         self.0.informants.lock().unwrap().put_back(informant);
         Ok(response)

@@ -77,7 +77,7 @@ impl Client {
             .with_resource_name(name)
             .with_configs(changes.iter().map(change).collect());
         let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
-        self.call(Target::Any, &request, |response| {
+        self.change_at_most_once(Target::Any, &request, |response| {
             let result = only(&response.responses)?;
             check(result.error_code, result.error_message.as_deref())
         })

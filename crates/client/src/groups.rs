@@ -244,7 +244,7 @@ impl Client {
         });
         let request =
             OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
-        self.call(self.coordinator(group).await?, &request, |response| {
+        self.change_at_most_once(self.coordinator(group).await?, &request, |response| {
             response.topics.iter().flat_map(|it| &it.partitions).try_for_each(|it| check(it.error_code, None))
         })
         .await

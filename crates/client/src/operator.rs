@@ -23,6 +23,11 @@ impl Client {
         .await?
     }
 
+    /// See [`Self::change_at_most_once`].
+    pub async fn order_at_most_once(&self, order: &Question) -> Result<()> {
+        self.change_at_most_once(Target::Any, &seal(order), open).await
+    }
+
     pub async fn ask_once<T: DeserializeOwned>(&self, target: Target<'_>, question: &Question) -> Result<T> {
         open(self.call_once(target, &seal(question)).await?)
     }

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
-use shoal_metadata::{Admin, FencingToken, Image, Refusal, RefusalKind, Request};
+use shoal_metadata::{Admin, FencingToken, Image, Refusal, Request};
 
 use crate::admin::queue::{Asked, Queue};
 use crate::in_sync;
@@ -163,7 +163,7 @@ impl Inbox {
     }
 
     pub fn take_turned_away(&mut self) -> Vec<(u64, Result<(), Refusal>)> {
-        let busy = || Refusal::new(RefusalKind::NoController, "The controller is too busy; try again.");
+        let busy = || Refusal::untried("The controller is too busy");
         self.turned_away.drain(..).map(|token| (token, Err(busy()))).collect()
     }
 }

@@ -61,6 +61,10 @@ impl DeletedNames {
         self.recent.len() >= NAMES_KEPT || self.recent.iter().any(|used| used == name)
     }
 
+    pub fn latest_first(&self) -> impl Iterator<Item = &str> {
+        self.recent.iter().rev().map(String::as_str)
+    }
+
     pub(crate) fn remember(&mut self, name: &str) {
         let recent = Arc::make_mut(&mut self.recent);
         if recent.len() >= NAMES_KEPT {

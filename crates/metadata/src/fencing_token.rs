@@ -31,8 +31,9 @@ pub struct Fenced {
     pub admin: Admin,
     /// Of the latest such decision.
     pub index: u64,
-    /// If it would delete a topic or its records, where another connection may last have deleted a topic of that name. Otherwise zero.
-    pub namesake_deleted_at: u64,
+    /// If it would destroy data or grant a right, the latest that is at stake. For a deletion, or a change of configs, that may also be
+    /// where another connection has deleted a topic of that name. Otherwise zero.
+    pub grave_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

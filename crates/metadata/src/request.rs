@@ -307,6 +307,14 @@ pub struct Refusal {
 }
 
 impl Refusal {
+    /// Kafka's code for a time-out leaves the outcome open. By these words Shoal's commands know that they may repeat a change.
+    pub const DID_NOTHING: &str = "the request did nothing";
+
+    /// For a request that no controller has looked at, or ever will.
+    pub fn untried(why: &str) -> Self {
+        Self::new(RefusalKind::NoController, format!("{why}, and {}: try again.", Self::DID_NOTHING))
+    }
+
     pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), fenced: None }
     }

@@ -20,6 +20,8 @@ pub struct Inquiries {
     questions: BTreeMap<Sender, Vec<(PartitionId, Question)>>,
     answers: BTreeMap<Sender, Vec<(PartitionId, Answer)>>,
     pub of_transactions: BTreeMap<Sender, Vec<TransactionMessage>>,
+    /// How many of those have gone by way of a third broker.
+    pub detours: usize,
 }
 
 impl Inquiries {

@@ -20,7 +20,7 @@ pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use mirrors::{MirroredTopic, Standstill, Standstills};
 pub use object_store::ObjectStore;
-pub use question::{Question, UNLISTED_TAG};
+pub use question::{DID_NOTHING, Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
 pub use topic_loads::{TopicLoad, TopicLoads, TopicTraffic};

@@ -79,3 +79,6 @@ pub enum Question {
 /// request it is a group's name, or empty for all groups. In the response it is a big-endian `u64`, with a bit for each
 /// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
 pub const UNLISTED_TAG: i32 = 0x5368;
+
+/// See [`shoal_metadata::Refusal::DID_NOTHING`].
+pub const DID_NOTHING: &str = shoal_metadata::Refusal::DID_NOTHING;

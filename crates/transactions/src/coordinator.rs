@@ -22,6 +22,8 @@ use crate::{Asked, ExpectedOffsets, Outcome, Question, Refusal, home_of};
 pub struct Shared {
     pub answers: VecDeque<(Ticket, Outcome)>,
     pub messages: Vec<(BrokerId, TransactionMessage)>,
+    /// Those that are to go by way of a third broker.
+    pub detours: Vec<(BrokerId, TransactionMessage)>,
     pub expected_offsets: Vec<ExpectedOffsets>,
     pub producer_ids: ProducerIds,
     /// It counts the ids of the shards that serve.
@@ -165,6 +167,9 @@ impl Coordinator {
         self.runtime.poll(&mut self.shared, now, replicas);
         for (to, message) in self.shared.messages.drain(..) {
             replicas.send_transaction(now, to, message);
+        }
+        for (to, message) in self.shared.detours.drain(..) {
+            replicas.send_transaction_around(now, to, message);
         }
     }
 

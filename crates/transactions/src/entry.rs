@@ -118,7 +118,9 @@ impl Entry {
     pub fn resend_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
         if self.resend_at.take_if(|at| *at <= now.at).is_some() {
             mark!("transactions: markers are sent again");
+            let first = shared.messages.len();
             self.send_markers(shared, now, replicas, self.state.unconfirmed(..=self.decided));
+            shared.detours.extend_from_slice(&shared.messages[first..]);
         }
     }
 

@@ -1,6 +1,7 @@
 //! DeleteTopics, by name or by id.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::delete_topics_request::DeleteTopicState;
@@ -8,7 +9,7 @@ use shoal_kafka_codec::messages::delete_topics_response::DeletableTopicResult;
 use shoal_kafka_codec::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 use shoal_metadata::{Admin, Image, Operation, Topic};
 
-use super::{named_twice, repeated};
+use super::{RepeatedDeletions, named_twice, repeated};
 use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -27,9 +28,22 @@ impl Handler for DeleteTopicsRequest {
         let (all, mut seen) = (Vec::from_iter(by_name.chain(self.topics)), BTreeSet::new());
         let key = |asked: &DeleteTopicState| (asked.name.clone(), asked.topic_id);
         let repeated = repeated(all.iter().map(key));
+        let named = all.iter().filter(|asked| asked.name.is_some());
+        let doomed = named.filter_map(|asked| find(call.replicas.image(), &call.to.rights, asked).ok());
+        let client = api.connections.fence(call.to.connection).map_or(0, |fence| fence.deleter);
+        let suspects = api.repeated_deletions.admit(
+            call.now.at,
+            (call.to.connection, client),
+            Duration::from_millis(self.timeout_ms.try_into().unwrap_or(0)),
+            // Without a read index it does nothing, and is not told of a refusal either.
+            doomed.filter(|_| call.to.read_index.is_some()).map(|topic| topic.name.to_string()).collect(),
+        );
         for asked in all.into_iter().filter(|asked| seen.insert(key(asked))) {
             let found = match repeated.contains(&key(&asked)) {
                 true => Err(named_twice()),
+                false if asked.name.as_ref().is_some_and(|name| suspects.contains(name.as_str())) => {
+                    Err(RepeatedDeletions::refusal())
+                }
                 false => find(call.replicas.image(), &call.to.rights, &asked),
             };
             let (name, uuid) = match found {

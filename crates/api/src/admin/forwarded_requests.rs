@@ -16,7 +16,7 @@ use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
-use crate::fence::Probe;
+use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
 use crate::security::{Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
@@ -261,15 +261,23 @@ impl ForwardedRequests {
         }
     }
 
-    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand.
+    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand. Those wait a moment, so that
+    /// what was stuck behind the request does not pass for its retry.
     fn review_fenced(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
+        if connections.fence(connection).is_none_or(|fence| fence.has_refused) {
+            return self.answered.push(connection);
+        }
         let fenced = self.forwarded_requests[&connection].fenced.iter();
         let probes: Option<Vec<_>> = connections
             .fence(connection)
             .and_then(|fence| fenced.map(|(_, step)| fence.probe_for_change(now, step)).collect());
         match probes.into_iter().flatten().reduce(Probe::and) {
             Some(probe) => connections.probe(connection, probe),
-            None => self.answered.push(connection),
+            None => {
+                let refused = self.forwarded_requests.get_mut(&connection).expect("it has just been read");
+                (refused.unanswered, refused.held_until) = (1, now + CHANGE_AWAITS_CLOSE);
+                self.holds.set(refused.held_until, connection);
+            }
         }
     }
 

@@ -11,18 +11,20 @@ mod elect_leaders;
 mod forwarded_requests;
 mod gate;
 mod incremental_alter_configs;
+mod repeated_deletions;
 mod unregister_broker;
 mod update_features;
 
 use std::collections::BTreeSet;
 
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Refusal};
 
 use crate::failure::Failure;
 
 pub(crate) use forwarded_requests::ForwardedRequests;
 pub(crate) use gate::{Gate, ReadIndexNeed};
+pub(crate) use repeated_deletions::RepeatedDeletions;
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
     if validate_only { Admin::Rehearse(Box::new(admin)) } else { admin }
@@ -36,10 +38,7 @@ pub(crate) fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeS
 
 /// For a request that passed the [`Gate`] without its read index.
 pub(crate) fn unconfirmed() -> Failure {
-    Failure::new(
-        ErrorCode::RequestTimedOut,
-        "No controller answered this broker, and the request did nothing: try again.",
-    )
+    Refusal::untried("No controller answered this broker").into()
 }
 
 fn named_twice() -> Failure {

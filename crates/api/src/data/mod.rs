@@ -27,7 +27,7 @@ pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;
 pub(crate) use throttling::ProduceQuota;
-pub(crate) use transactions::{Markers, Participant};
+pub(crate) use transactions::{Markers, Participant, coordinator_of};
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

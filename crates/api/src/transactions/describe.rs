@@ -102,6 +102,11 @@ impl Handler for ListTransactionsRequest {
         if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
             return super::pause::pause(tag, api, call);
         }
+        if let Err(error) = api.lists.check(&call, shoal_transactions::TOPIC, &self.unknown_tagged_fields) {
+            return api
+                .connections
+                .respond(call.to, &ListTransactionsResponse::default().with_error_code(error.code()));
+        }
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
         let Transactions { coordinator, inquiries, .. } = &mut api.transactions;

@@ -1,13 +1,16 @@
 //! Transactions. Each handler puts its request to the coordinator as a question, and words the answer.
 
 mod describe;
+mod detours;
 mod hang_ups;
 mod late;
 mod offsets;
 mod pause;
 mod producing;
 
-use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
+use shoal_base::{
+    About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest, mark,
+};
 use shoal_kafka_codec::messages::ProducerId;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, QuotaKey};
@@ -69,6 +72,14 @@ impl Api {
         message: TransactionMessage,
         replicas: &mut Replicas,
     ) {
+        if let Some(to) = detours::addressee(replicas.image(), self.me, from, &message) {
+            mark!("api: a message about a transaction is passed on");
+            replicas.send_transaction(now, to, message.clone());
+            // We may have asked it ourselves, before we were deposed.
+            if !matches!(message, TransactionMessage::Answer { .. }) {
+                return;
+            }
+        }
         let is_of =
             |topic, id: PartitionId| replicas.image().topic(id.topic).is_some_and(|it| it.name == topic);
         let is_of_groups = |id| is_of(shoal_groups::TOPIC, id);

@@ -32,6 +32,8 @@ const ADDS_SINCE: i16 = 5;
 const KNOWS_ABORTABLE_SINCE: i16 = 4;
 /// Then the question or its answer is taken for lost, and the client is told to ask again.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// For so long after that, questions also go by way of a third broker.
+const DETOURS_FOR: Duration = Duration::from_secs(30);
 /// Every client sends the request again on this, to the same broker.
 const ASK_AGAIN: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
 
@@ -40,6 +42,7 @@ pub(crate) struct OffsetPermits {
     /// It begins at a random place, since an answer may be meant for an earlier run.
     serial: u64,
     asked: BTreeMap<u64, Asked>,
+    detours_until: Moment,
 }
 
 struct Asked {
@@ -142,7 +145,7 @@ impl Handler for TxnOffsetCommitRequest {
 
 impl OffsetPermits {
     pub fn new(seed: u64) -> Self {
-        Self { serial: seed >> 1, asked: BTreeMap::new() }
+        Self { serial: seed >> 1, asked: BTreeMap::new(), detours_until: Moment::START }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -163,11 +166,11 @@ impl OffsetPermits {
         let topic = replicas.image().topic_named(shoal_transactions::TOPIC);
         let home = topic.map(|topic| PartitionId { topic: topic.id, index: producer.home() });
         if let Some((coordinator, _)) = home.and_then(|home| replicas.leader_of(home)) {
-            replicas.send_transaction(
-                now,
-                coordinator,
-                TransactionMessage::Ask { serial: self.serial, producer, partition, about },
-            );
+            let question = TransactionMessage::Ask { serial: self.serial, producer, partition, about };
+            if now.at < self.detours_until {
+                replicas.send_transaction_around(now, coordinator, question.clone());
+            }
+            replicas.send_transaction(now, coordinator, question);
         }
     }
 }
@@ -253,6 +256,7 @@ impl Api {
         {
             if let Purpose::Commit(commit) = first.remove().purpose {
                 mark!("api: a transaction's offsets wait in vain for its coordinator");
+                self.offset_permits.detours_until = now.at + DETOURS_FOR;
                 self.connections.respond(commit.to, &commit.named.response(ASK_AGAIN.code()));
             }
         }

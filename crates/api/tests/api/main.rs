@@ -7,6 +7,7 @@ mod compression;
 mod costs;
 mod fetch;
 mod groups;
+mod late_changes;
 mod limits;
 mod locked;
 mod login;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::Moment;
-use shoal_metadata::{Admin, FencingToken, Image, RefusalKind, ResourceKind};
+use shoal_metadata::{Admin, FencingToken, Image, Refusal, RefusalKind, ResourceKind};
 
 use super::{Answer, refuse};
 
@@ -18,10 +18,7 @@ pub fn check_fencing_token(
     admin: &Admin,
 ) -> Answer {
     if now - fencing_token.issued.at >= LIFE {
-        return refuse(
-            RefusalKind::NoController,
-            "The request took too long to reach the controller; try again.",
-        );
+        return Err(Refusal::untried("The controller was reached too late"));
     }
     let kind = match fencing_token.caller.as_ref().and_then(|caller| caller.lacks_right(image, admin)) {
         Some(ResourceKind::Topic) => RefusalKind::ForbiddenOnTopic,

@@ -5,6 +5,7 @@ mod access;
 mod configs;
 mod effort;
 mod fencing_tokens;
+mod grave;
 mod mirrors;
 mod partitions;
 pub(crate) mod queue;
@@ -19,11 +20,12 @@ use std::net::IpAddr;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    Acl, Admin, Author, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Topic,
+    Acl, Admin, Author, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Topic,
 };
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::fencing_tokens::check_fencing_token;
+use self::grave::is_grave;
 pub use self::size_limit::SizeLimit;
 use self::subjects::Subjects;
 use crate::draft::Draft;
@@ -84,9 +86,10 @@ impl<'a> Desk<'a> {
         let subjects = Subjects::of(draft.image(), &admin);
         if let Some(fenced) =
             fencing_token.and_then(|fencing_token| subjects.fence(draft.image(), fencing_token, &admin))
-            && self.would_change_anything(draft, &admin)
+            && let Some(after) = self.image_if_changed(draft, &admin)
         {
-            return Err(fenced.into());
+            let grave_index = if is_grave(draft.image(), &after, &admin) { fenced.grave_index } else { 0 };
+            return Err(Fenced { grave_index, ..fenced }.into());
         }
         self.answer(draft, admin)?;
         if !subjects.decided.is_empty() {
@@ -97,11 +100,11 @@ impl<'a> Desk<'a> {
         Ok(())
     }
 
-    fn would_change_anything(&mut self, draft: &Draft, admin: &Admin) -> bool {
+    fn image_if_changed(&mut self, draft: &Draft, admin: &Admin) -> Option<Image> {
         self.effort += effort::of_rehearsal(draft.image(), admin);
         draft.rehearse(|draft| {
-            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).is_ok()
-                && draft.len() > 0
+            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).ok()?;
+            (draft.len() > 0).then(|| draft.image().clone())
         })
     }
 

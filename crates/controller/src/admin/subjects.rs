@@ -40,7 +40,9 @@ impl Subject<'_> {
 pub struct Subjects {
     pub decided: Vec<SubjectId>,
     undone: Vec<SubjectId>,
-    /// The deletion of an earlier topic, for which a request that deletes may have been meant.
+    /// The creation of its topic.
+    creation: Option<SubjectId>,
+    /// The deletion of an earlier topic, for which it may have been meant.
     namesake: Option<SubjectId>,
 }
 
@@ -51,7 +53,7 @@ impl Subjects {
         let deletion = topic_name.map(|name| DeletedTopic(name).id());
         let namesake =
             deletion.filter(|_| topic_name.is_some_and(|it| image.deleted_names().may_have_been_used(it)));
-        let mut subjects = match admin {
+        let subjects = match admin {
             Admin::ConfigureCluster { changes, replace } => Self::overwritten(
                 keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting),
             ),
@@ -74,8 +76,7 @@ impl Subjects {
             Admin::Mirror(change) if let MirrorChange::Create { name, .. } = &**change => {
                 Self::opposed(CreatedTopic(name), [DeletedTopic(name).id()])
             }
-            Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), namesake, ..Self::default() },
-            Admin::DeleteRecords { .. } => Self { namesake, ..Self::default() },
+            Admin::DeleteTopic(_) => Self { decided: Vec::from_iter(deletion), ..Self::default() },
             Admin::CreateAcl(acl) => Self::opposed(CreatedAcl(acl), deletions_that_cover(acl)),
             Admin::DeleteAcls(filter) => {
                 let doomed = image.access().acls().filter(|acl| filter.matches(acl));
@@ -83,29 +84,26 @@ impl Subjects {
             }
             _ => Self::default(),
         };
-        subjects.undone.extend(topic_name.map(|name| CreatedTopic(name).id()));
-        subjects
+        Self { creation: topic_name.map(|name| CreatedTopic(name).id()), namesake, ..subjects }
     }
 
     /// `None` unless another connection has decided any of them since the request's client was last present.
+    /// It takes the request for a grave one.
     pub fn fence(&self, image: &Image, fencing_token: &FencingToken, admin: &Admin) -> Option<Fenced> {
-        let decided_at = |&subject| image.fences.against(fencing_token.author, subject);
-        let index =
-            self.undone.iter().map(decided_at).max().filter(|&index| index > fencing_token.present_at)?;
-        Some(Fenced {
-            admin: admin.clone(),
-            index,
-            namesake_deleted_at: self.namesake.as_ref().map_or(0, decided_at),
-        })
+        let decided_at = |subject| image.fences.against(fencing_token.author, subject);
+        let latest =
+            |other: &Option<SubjectId>| self.undone.iter().chain(other).copied().map(decided_at).max();
+        let index = latest(&self.creation).filter(|&index| index > fencing_token.present_at)?;
+        Some(Fenced { admin: admin.clone(), index, grave_index: latest(&self.namesake).unwrap_or(0) })
     }
 
     fn overwritten<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> Self {
         let decided = Vec::from_iter(subjects.into_iter().map(Subject::id));
-        Self { undone: decided.clone(), decided, namesake: None }
+        Self { undone: decided.clone(), decided, ..Self::default() }
     }
 
     fn opposed(decided: Subject, undone: impl IntoIterator<Item = SubjectId>) -> Self {
-        Self { decided: vec![decided.id()], undone: Vec::from_iter(undone), namesake: None }
+        Self { decided: vec![decided.id()], undone: Vec::from_iter(undone), ..Self::default() }
     }
 }
 

@@ -243,3 +243,29 @@ fn a_costly_request_of_one_user_does_not_come_between_any_two_cheap_ones_of_anot
     }
     assert_eq!(done, 100);
 }
+
+#[test]
+fn a_fenced_request_is_grave_if_it_destroys_or_grants() {
+    let changes = |name: &str, value: &str| [(name.to_owned(), Some(value.to_owned()))].into();
+    let config =
+        |name, value| Admin::ConfigureTopic { topic: P.topic, changes: changes(name, value), replace: false };
+    let setting = |name, value| Admin::ConfigureCluster { changes: changes(name, value), replace: false };
+    for (grave, mild) in [
+        (retention("1000"), retention("-1")),
+        (config("retention.bytes", "1000"), config("retention.bytes", "2000")),
+        (config("cleanup.policy", "compact,delete"), config("cleanup.policy", "delete")),
+        (setting("log.retention.ms", "1000"), setting("log.retention.ms", "2000")),
+        (setting("offsets.retention.minutes", "1"), setting("offsets.retention.minutes", "2")),
+        (Admin::CreateAcl(right(Operation::All)), revocation()),
+    ] {
+        for (late, later) in [(&grave, &mild), (&mild, &grave)] {
+            let mut world = World::with_one_partition(4);
+            connect(&world, 2)(&mut world, later.clone()).unwrap();
+            let issued = Issued { term: 1, at: world.now.at };
+            let fencing_token = FencingToken { issued, author: Author(1), ..FencingToken::default() };
+            world.controller.handle_with_fencing_token(0, late.clone(), fencing_token);
+            let (_, reply) = world.controller.decide(world.now, &world.image).replies.remove(0);
+            assert_eq!(reply.unwrap_err().fenced.unwrap().grave_index > 0, *late == grave, "{late:?}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now, earliest};
 use shoal_controller::Controller;
-use shoal_metadata::{Acl, Admin, AgeClock, Done, FencingToken, Image, Refusal, RefusalKind, Reply};
+use shoal_metadata::{Acl, Admin, AgeClock, Done, FencingToken, Image, Refusal, Reply};
 use shoal_quorum::{Quorum, Read};
 
 use super::chronicle::Chronicle;
@@ -63,8 +63,7 @@ impl ActiveController {
     ) -> Result<(), Refusal> {
         // Nobody knows what our predecessor decided after it issued this.
         if fencing_token.as_ref().is_some_and(|fencing_token| fencing_token.issued.term != self.term) {
-            let message = "The controller has changed, and the request did nothing; try again.";
-            return Err(Refusal::new(RefusalKind::NoController, message));
+            return Err(Refusal::untried("The controller has changed"));
         }
         self.next_token += 1;
         self.forwarded_requests.insert(self.next_token, forwarded_request);

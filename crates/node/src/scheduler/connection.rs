@@ -81,6 +81,8 @@ pub struct Connection<S> {
     pub lingers: bool,
     /// Nobody is left to hear the answers.
     pub is_abandoned: bool,
+    /// Its socket had more to read when it was last answered.
+    pub has_sent_ahead: bool,
     /// Since when its request has waited for the client's kernel to acknowledge all that was sent.
     pub probed_at: Option<Moment>,
     /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
@@ -114,6 +116,7 @@ impl<S: Socket> Connection<S> {
             before_lending: 0,
             lingers: false,
             is_abandoned: false,
+            has_sent_ahead: false,
             probed_at: None,
             requests: 0,
             awaits_writes: false,

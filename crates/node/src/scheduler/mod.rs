@@ -248,7 +248,9 @@ impl<S: Socket> Scheduler<S> {
         if let Some((cost, since)) = self.connections[slot].end() {
             self.room.handle_answer(now, cost, now - since);
         }
-        send(&mut self.connections[slot].socket);
+        let connection = &mut self.connections[slot];
+        connection.has_sent_ahead = connection.socket.has_input();
+        send(&mut connection.socket);
         self.settle(now, slot);
     }
 

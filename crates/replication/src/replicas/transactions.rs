@@ -29,6 +29,17 @@ impl Replicas {
         }
     }
 
+    /// For a message that has gone unanswered, since only the way between the two may be cut. Each time another broker gets it, and passes it on.
+    pub fn send_transaction_around(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
+        let me = self.cx.me.id;
+        let live = self.cx.image.brokers().filter(|it| it.is_live()).map(|it| it.id());
+        let others = Vec::from_iter(live.filter(|&id| id != me && id != to));
+        if to != me && !others.is_empty() {
+            self.inquiries.detours += 1;
+            self.send_transaction(now, others[self.inquiries.detours % others.len()], message);
+        }
+    }
+
     /// With its sender.
     pub fn next_transaction(&mut self) -> Option<(BrokerId, TransactionMessage)> {
         self.transaction_messages.pop_front()

@@ -165,7 +165,7 @@ fn principal(user: &str) -> String {
 async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     let request = CreateAclsRequest::default().with_creations(acls);
     let unheard = Unheard::default();
-    let adding = client.call(Target::Any, &request, |response| {
+    let adding = client.change_at_most_once(Target::Any, &request, |response| {
         response.results.iter().try_for_each(|it| unheard.check(it.error_code, it.error_message.as_deref()))
     });
     adding.await?;
@@ -212,7 +212,7 @@ async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     });
     let request = DeleteAclsRequest::default().with_filters(filters.collect());
     let unheard = Unheard::default();
-    let removing = client.change(Target::Any, &request, |response| {
+    let removing = client.change_at_most_once(Target::Any, &request, |response| {
         let results = response.filter_results.iter();
         let removed = results.map(|it| {
             unheard.check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len())

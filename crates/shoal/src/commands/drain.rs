@@ -34,7 +34,7 @@ pub struct Args {
 
 pub fn run(Args { broker, cancel, no_wait, connect }: Args) -> Result<()> {
     connect.run(async |client| {
-        client.ask::<()>(&Question::Drain { broker, cancel }).await?;
+        client.order_at_most_once(&Question::Drain { broker, cancel }).await?;
         if cancel {
             return print::line(format!("Broker {broker} stays."));
         }

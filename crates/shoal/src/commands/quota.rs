@@ -144,7 +144,7 @@ async fn alter(client: &Client, entity: Entity, ops: Vec<OpData>) -> shoal_clien
         });
     let entry = EntryData::default().with_entity(parts.collect()).with_ops(ops);
     let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
-    let altering = client.call(Target::Any, &request, |response| {
+    let altering = client.change_at_most_once(Target::Any, &request, |response| {
         response.entries.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
     });
     altering.await

@@ -11,7 +11,7 @@ use kafka_protocol::messages::alter_user_scram_credentials_request::{
 use kafka_protocol::messages::{AlterUserScramCredentialsRequest, DescribeUserScramCredentialsRequest};
 use serde::Serialize;
 use shoal_auth::{Credential, Hash, Password};
-use shoal_client::{Client, Error, Mechanism, Target, check};
+use shoal_client::{Client, Mechanism, Target, check};
 
 use super::unheard::Unheard;
 use crate::print::{self, Table};
@@ -105,15 +105,13 @@ async fn set(
     alter(client, unheard, AlterUserScramCredentialsRequest::default().with_upsertions(vec![new])).await
 }
 
-/// Whether the user had such a password, or may have had it before an attempt whose answer was lost. Only the controller knows, so it is always asked.
+/// Whether the user had such a password. Only the controller knows, so it is always asked.
 async fn delete(client: &Client, unheard: &Unheard, name: &str, hash: Hash) -> shoal_client::Result<bool> {
     let old =
         ScramCredentialDeletion::default().with_name(name.to_owned().into()).with_mechanism(hash.number());
     match alter(client, unheard, AlterUserScramCredentialsRequest::default().with_deletions(vec![old])).await
     {
-        Err(error) if error.code() == Some(ResponseError::ResourceNotFound) => {
-            Ok(matches!(error, Error::Unsure(_)))
-        }
+        Err(error) if error.code() == Some(ResponseError::ResourceNotFound) => Ok(false),
         outcome => outcome.map(|()| true),
     }
 }
@@ -143,7 +141,7 @@ async fn alter(
     unheard: &Unheard,
     request: AlterUserScramCredentialsRequest,
 ) -> shoal_client::Result<()> {
-    let altering = client.change(Target::Any, &request, |response| {
+    let altering = client.change_at_most_once(Target::Any, &request, |response| {
         response.results.iter().try_for_each(|it| unheard.check(it.error_code, it.error_message.as_deref()))
     });
     altering.await

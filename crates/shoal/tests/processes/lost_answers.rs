@@ -118,3 +118,30 @@ fn the_refusal_of_a_repeat_does_not_deny_what_the_first_attempt_did() {
         assert!(!scene.start(words).fails().contains(UNSURE), "{words}");
     }
 }
+
+#[test]
+fn a_change_whose_answer_is_lost_undoes_no_later_one() {
+    let scene = Scene::new();
+    scene.start("topic create t --partitions 1").succeeds();
+    for (api, first, later, look) in [
+        (
+            ApiKey::IncrementalAlterConfigs,
+            "topic set t retention.ms=1234",
+            "topic set t retention.ms=-1",
+            "topic describe t",
+        ),
+        (
+            ApiKey::AlterClientQuotas,
+            "quota set --for-user ann --produce 1MB",
+            "quota set --for-user ann --produce 2MB",
+            "quota list",
+        ),
+    ] {
+        let (mut command, connection) = scene.lose_answer(api, first);
+        scene.start(later).succeeds();
+        let confirmed = scene.start(look).succeeds();
+        drop(connection);
+        assert!(command.fails().contains(UNSURE), "{first}");
+        assert_eq!(scene.start(look).succeeds(), confirmed);
+    }
+}

@@ -75,7 +75,7 @@ impl Api {
     }
 }
 
-fn coordinator_of(producer: ProducerEpoch, image: &Image) -> Option<BrokerId> {
+pub(crate) fn coordinator_of(producer: ProducerEpoch, image: &Image) -> Option<BrokerId> {
     let topic = image.topic_named(Topic::OF_TRANSACTIONS)?;
     image.partition(PartitionId { topic: topic.id, index: producer.home() })?.leader
 }

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Ruling, mark,
+    About, BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Ruling,
+    TransactionMessage, mark,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Refusal, Replicas, Waiter};
@@ -119,6 +120,11 @@ impl Api {
             let parked = permits.parked.get_mut(&key).expect("each question has its batches");
             if now.at - parked.since < GIVE_UP {
                 parked.asked = ask(now, serial, key, parked.about.clone(), replicas);
+                if let (Some(coordinator), (partition, producer)) = (parked.asked, key) {
+                    let question =
+                        TransactionMessage::Ask { serial, producer, partition, about: parked.about.clone() };
+                    replicas.send_transaction_around(now, coordinator, question);
+                }
                 permits.alarms.push_back((now.at + ASK_AGAIN, serial));
             } else {
                 mark!("api: a transaction's first batch gets no permit in time");

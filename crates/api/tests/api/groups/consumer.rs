@@ -82,6 +82,8 @@ fn a_partition_moves_only_once_its_owner_has_let_go_even_across_a_change_of_coor
     let epoch = a.epoch;
     move_coordinator(&mut cluster, 0);
     assert_eq!((shares(&mut cluster, &mut [&mut a, &mut b]), a.epoch), (vec![2, 2], epoch));
+    // It gives no list so soon after it has lost the group.
+    cluster.wait(2000);
     assert_eq!(listed(&mut cluster, 0), ["dispatch Stable consumer"]);
 }
 

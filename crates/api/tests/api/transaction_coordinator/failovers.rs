@@ -69,3 +69,19 @@ fn the_offsets_of_a_producers_transactions_share_a_key() {
     }
     assert_eq!(keys.len(), 2, "one is for the committed offset, and one for the pending ones");
 }
+
+#[test]
+fn a_stock_client_is_told_if_the_brokers_lists_may_not_add_up() {
+    let cluster = &mut cluster();
+    let codes = |cluster: &mut Cluster| {
+        let groups = cluster.ask(0, 4, &ListGroupsRequest::default());
+        [groups.error_code, cluster.ask(0, 0, &ListTransactionsRequest::default()).error_code].map(outcome)
+    };
+    assert_eq!(codes(cluster), [Ok(()); 2]);
+    for (leader, later) in [(Some(1), Ok(())), (None, Err(NotCoordinator))] {
+        [cluster.home(), cluster.home_of_group()].into_iter().for_each(|id| cluster.hand_over(id, leader));
+        assert_eq!(codes(cluster), [Err(NotCoordinator); 2]);
+        cluster.wait(2000);
+        assert_eq!(codes(cluster), [later; 2]);
+    }
+}

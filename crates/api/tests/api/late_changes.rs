@@ -1,0 +1,128 @@
+//! Changes that their clients have given up over an open socket, or repeat because an answer was lost.
+
+use shoal_base::{BrokerId, TopicId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::*;
+use shoal_metadata::{Done, Fenced, QuorumStatus, Record};
+use uuid::Uuid;
+
+use crate::cluster::{Client, Cluster, TOPIC, frame_of};
+use crate::requests::topic;
+use crate::samples::{add, of};
+
+fn change() -> AlterConfigsRequest {
+    of(|it: &mut AlterConfigsRequest| {
+        let resource = add(&mut it.resources);
+        (resource.resource_type, resource.resource_name) = (2, TOPIC.into());
+    })
+}
+
+/// A client that was silent while another's change was decided.
+fn overtaken() -> (Cluster, Client) {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.call(client, 0, &ApiVersionsRequest::default());
+    cluster.wait(3000);
+    cluster.configure("retention.ms", "-1");
+    (cluster, client)
+}
+
+/// Whether the change goes to the controller again, after that has fenced it.
+fn passes(cluster: &mut Cluster, client: Client, is_grave: bool) -> bool {
+    cluster.send(client, 2, &change());
+    let ((token, admin), index) = (cluster.asked.pop_front().unwrap(), cluster.image.index);
+    let fenced = Fenced { admin, index, grave_index: if is_grave { index } else { 0 } };
+    cluster.brokers[0].api.handle_admin_reply(token, Err(fenced.into()));
+    cluster.wait(300);
+    let again = cluster.asked.pop_front().map(|(token, _)| token);
+    again.inspect(|&token| cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(index))));
+    cluster.settle();
+    let code = cluster.receive::<AlterConfigsRequest>(client, 2).unwrap().responses[0].error_code;
+    assert_eq!(code, again.map_or(ErrorCode::NotController.code(), |_| 0));
+    again.is_some()
+}
+
+#[test]
+fn an_overtaken_change_that_destroys_is_refused_once_even_behind_a_harmless_one() {
+    for is_behind in [false, true] {
+        let (mut cluster, client) = overtaken();
+        assert!(!is_behind || passes(&mut cluster, client, false));
+        assert_eq!([(); 2].map(|()| passes(&mut cluster, client, true)), [false, true]);
+    }
+}
+
+#[test]
+fn what_was_stuck_behind_a_refused_change_does_not_pass_for_its_retry() {
+    let (mut cluster, client) = overtaken();
+    assert!(!passes(&mut cluster, client, true));
+    let mut stuck = shoal_api::Request::parse(frame_of(&change(), 2)).unwrap();
+    stuck.was_sent_ahead = true;
+    cluster.submit(client, stuck);
+    assert_eq!((cluster.asked.len(), cluster.closed), (0, vec![client.id]));
+}
+
+fn deletion() -> DeleteTopicsRequest {
+    DeleteTopicsRequest::default().with_topic_names(vec![topic()]).with_timeout_ms(6000)
+}
+
+/// The client has deleted the topic at broker 0, which is the controller, and somebody has made it again.
+fn made_anew() -> (Cluster, Client) {
+    let mut cluster = Cluster::new(1);
+    follow(&mut cluster, 0);
+    let client = cluster.connect(0);
+    cluster.send(client, 5, &deletion());
+    let (token, _) = cluster.asked.pop_front().unwrap();
+    cluster.commit([Record::TopicDeleted(TopicId(0))]);
+    cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(cluster.image.index)));
+    cluster.create(TOPIC, Uuid::from_u128(5), 1);
+    assert!(cluster.frame(client).is_some());
+    (cluster, client)
+}
+
+fn follow(cluster: &mut Cluster, controller: i32) {
+    let status = QuorumStatus { controller: Some(BrokerId(controller)), ..QuorumStatus::default() };
+    cluster.brokers.iter_mut().for_each(|broker| broker.api.handle_quorum(status.clone()));
+    cluster.settle();
+}
+
+/// Whether a new connection's first and second try reach the controller.
+fn deletes(cluster: &mut Cluster, broker: usize) -> [bool; 2] {
+    let client = cluster.connect(broker);
+    [(); 2].map(|()| {
+        if cluster.asked.is_empty() {
+            cluster.send(client, 5, &deletion());
+        }
+        !cluster.asked.is_empty()
+    })
+}
+
+#[test]
+fn a_deletion_by_name_is_refused_once_if_the_last_one_may_have_timed_out() {
+    for (silent_ms, closes, is_repeat) in [(6000, true, true), (6000, false, true), (0, true, false)] {
+        let (mut cluster, first) = made_anew();
+        cluster.wait(silent_ms);
+        if closes {
+            cluster.brokers[0].api.handle_gone(first.id);
+        }
+        cluster.wait(6000);
+        assert_eq!(deletes(&mut cluster, 0), [!is_repeat, true]);
+    }
+}
+
+#[test]
+fn it_is_not_if_that_ones_connection_has_gone_on() {
+    let (mut cluster, first) = made_anew();
+    cluster.call(first, 0, &ApiVersionsRequest::default());
+    cluster.wait(6000);
+    assert_eq!(deletes(&mut cluster, 0), [true; 2]);
+}
+
+#[test]
+fn any_broker_refuses_it_once_if_the_controller_failed_about_then() {
+    for (after_ms, is_repeat) in [(1000, true), (20_000, false)] {
+        let (mut cluster, _) = made_anew();
+        cluster.wait(after_ms);
+        follow(&mut cluster, 1);
+        assert_eq!(deletes(&mut cluster, 1), [!is_repeat, true]);
+    }
+}
