@@ -1,6 +1,10 @@
 # backup-overlooks-a-compacted-topics-loss
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A backup misses a compacted topic's loss if the topic has grown again.
+
+**Met:** in rare faults.
 
 **Found by:** an independent check of 0.3.0.
 

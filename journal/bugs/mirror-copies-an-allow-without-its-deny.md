@@ -1,6 +1,10 @@
 # mirror-copies-an-allow-without-its-deny
 
-**Status:** fixed. **Kind:** D.
+**Status:** partly fixed. **Kind:** D.
+
+**What is left:** An ALLOW that was copied earlier stays when its DENY cannot be copied.
+
+**Met:** in one fault.
 
 **Found by:** an independent check of 0.3.0.
 

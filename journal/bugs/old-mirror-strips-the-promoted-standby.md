@@ -1,6 +1,10 @@
 # old-mirror-strips-the-promoted-standby
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A mirror that is paused across a promotion can still change ACLs, users and configs once.
+
+**Met:** in rare faults.
 
 **Found by:** an independent check of 0.3.0.
 

@@ -1,6 +1,10 @@
 # refused-restore-deletes-live-records
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A restore that is paused while another finishes can still put old settings back.
+
+**Met:** in rare faults.
 
 **Found by:** an independent check of 0.3.0.
 

@@ -1,6 +1,10 @@
 # torn-backup-takes-the-place-of-the-whole-one
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A restore takes a torn backup if that is the newest.
+
+**Met:** in one fault.
 
 **Found by:** an independent check of 0.3.0.
 
